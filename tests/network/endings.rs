@@ -184,6 +184,57 @@ async fn tags_last_as_long_as_their_renewed_file() {
     assert_eq!(usage(&rig), charged, "tags were charged for again");
 }
 
+/// No gateway runs from a file's deletion until that has ended, and a stranger keeps the file.
+async fn outlive_a_deletion() -> (Rig, Receipt, bytes::Bytes) {
+    let profile = Profile { open_windows: 1, term_windows: 4, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
+    let deleted = rig.save("deleted", &bytes).await;
+    rig.save("live", &bytes).await;
+    close_sectors(&rig).await;
+    renew_all(&rig).await;
+    rig.s3().delete(BUCKET, "deleted").await.unwrap();
+    rig.gateways()[0].kill().await;
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 2).await;
+    (rig, deleted, bytes)
+}
+
+#[tokio::test]
+async fn a_rebuild_gives_an_error_for_a_file_whose_deletion_may_have_ended() {
+    let (rig, deleted, bytes) = outlive_a_deletion().await;
+    let (s3, version) = (rig.s3(), protocol::VersionId(deleted.claim.entry.label.version));
+    let is_doubted = |error: client::s3::S3Error| error.to_string().contains(&version.to_string());
+    // The first gateway to come back vouches for later deletions, which must not lift the doubt.
+    for _ in 0..2 {
+        rig.gateways()[0].empty_data_dir();
+        rig.gateways()[0].restart().await;
+        rig.wait_for_gateway().await;
+        assert!(s3.get(BUCKET, "deleted").await.is_err_and(is_doubted), "a deleted file is back");
+        assert!(s3.list(BUCKET, "del").await.is_err_and(is_doubted));
+        rig.wait_for_windows(1).await;
+        rig.gateways()[0].kill().await;
+    }
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+
+    let live = ["--prefix=live", "--query=Versions[0].VersionId", "--output=text"];
+    let list = ["s3api", "list-object-versions", "--bucket", BUCKET];
+    let id = rig.aws(list.iter().chain(&live)).await.ok();
+    let source = format!("--copy-source={BUCKET}/live?versionId={}", id.trim());
+    rig.aws(["s3api", "copy-object", "--bucket", BUCKET, "--key=live", &source]).await.ok();
+    s3.delete(BUCKET, "deleted").await.unwrap();
+    assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["live"]);
+    assert!(rig.read("live").await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_gateway_that_kept_its_catalogue_doubts_no_file_however_long_it_was_down() {
+    let (rig, _, bytes) = outlive_a_deletion().await;
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["live"]);
+    assert!(rig.read("live").await.unwrap() == bytes);
+}
+
 /// Saves a version a second time under the gateway's key, behind its catalogue's back.
 async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt {
     let (config, mut registry) = (config(rig), Registry::default());

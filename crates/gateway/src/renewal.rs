@@ -34,6 +34,12 @@ impl Schedule {
         self.end_of_day(now.after(self.term))
     }
 
+    /// A file that a tombstone hid is paid for only until before this window, if that tombstone has
+    /// ended by now. `None` if none can have.
+    pub(crate) fn outlived_tombstone_before(&self, now: Window) -> Option<Window> {
+        now.0.checked_sub(self.term + 1).map(|hidden| self.first_paid(Window(hidden)).after(1))
+    }
+
     /// The price of one renewal, at the rate of an upload that costs `term_price`.
     pub(crate) fn price(&self, term_price: Credits) -> Credits {
         let price = (u128::from(term_price.0) * u128::from(self.step)).div_ceil(self.term.into());

@@ -37,6 +37,12 @@ pub(crate) struct Statement {
     /// What that counts for recent renewals, by tenant and period.
     #[serde(default)]
     renewals: Vec<(String, Window, Credits)>,
+    /// Until this window the network is sure to have a tombstone over every hidden version.
+    #[serde(default)]
+    pub(crate) tombstones_last_until: Window,
+    /// See [`Catalogue::doubt_files_paid_before`].
+    #[serde(default)]
+    pub(crate) doubted_before: Window,
 }
 
 impl Catalogue {
@@ -46,12 +52,22 @@ impl Catalogue {
 
     /// Returns `None` if nothing has changed since the `last` statement, or if the catalogue has a
     /// gap, since a statement would claim to count the entries in it.
-    pub(crate) async fn new_statement(&self, last: Statement) -> Result<Option<Statement>> {
+    /// Whatever is saved from now on lasts until `next_end`.
+    pub(crate) async fn new_statement(
+        &self,
+        last: Statement,
+        next_end: Window,
+    ) -> Result<Option<Statement>> {
         let write = move |db: Db| {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
             let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
             let tenants = BTreeMap::from_iter(tenants);
-            if tenants == last.tenants || gaps::any(db)? {
+            let sql = "SELECT ends FROM burials ORDER BY ends LIMIT 1";
+            let first_end = first(db, sql, (), |row| row.get(0))?.unwrap_or(next_end);
+            let tombstones_last_until = first_end.min(next_end).max(last.tombstones_last_until);
+            let is_same =
+                tenants == last.tenants && tombstones_last_until == last.tombstones_last_until;
+            if is_same || gaps::any(db)? {
                 return Ok(None);
             }
             let in_flight =
@@ -64,19 +80,25 @@ impl Catalogue {
             let renewals =
                 all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
             let through = Serial(through.unwrap_or(0));
-            let statement = Statement { through, in_flight, tenants, renewals };
+            let statement =
+                Statement { through, in_flight, tenants, renewals, tombstones_last_until, ..last };
             mark_billed(db, &statement)?;
             Ok(Some(statement))
         };
         self.db.write(write).await
     }
 
+    /// Whether the statement is from a later catalogue than this one.
+    pub(crate) async fn is_behind(&self, statement: &Statement) -> Result<bool> {
+        let through = statement.through;
+        self.db.read(move |db| is_behind(db, through)).await
+    }
+
     /// Takes the totals from a statement, unless the catalogue has seen it or a later one. An older
     /// catalogue has recorded nothing that the statement does not count.
     pub(crate) async fn restore_usage(&self, statement: Statement) -> Result<()> {
         let write = move |db: Db| {
-            let sql = "SELECT 1 FROM head WHERE billed_through < ?1";
-            if !exists(db, sql, (statement.through.0,))? {
+            if !is_behind(db, statement.through)? {
                 return Ok(());
             }
             for (tenant, usage) in &statement.tenants {
@@ -164,6 +186,10 @@ pub(super) fn would_charge(db: Db, version: Serial, entry: &Metadata) -> Result<
     let sql = "SELECT 1 FROM head
                WHERE billed_through < ?1 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?1)";
     Ok(entry.charge > Credits::ZERO && exists(db, sql, (version.0,))?)
+}
+
+fn is_behind(db: Db, through: Serial) -> Result<bool> {
+    exists(db, "SELECT 1 FROM head WHERE billed_through < ?1", (through.0,))
 }
 
 fn mark_billed(db: Db, statement: &Statement) -> Result<()> {

@@ -6,15 +6,16 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::SectorId;
+use protocol::{SectorId, Window};
 
 use super::sql::{Db, all, changes, exists, first, run};
-use super::{Catalogue, Result, serials};
+use super::{Catalogue, Result, doubts, serials};
 use crate::names::Serial;
 
 /// Few enough that a heartbeat is not held up.
@@ -94,13 +95,15 @@ impl Catalogue {
 
     /// Replaces a gap with the runs of its segments that are still `unread`, which may be none.
     pub(crate) async fn narrow_gap(&self, gap: Gap, unread: Vec<Range<u32>>) -> Result<()> {
+        let doubted_before = Window(self.doubted_before.load(Ordering::Relaxed));
         let write = move |db: Db| {
             let sql =
                 "DELETE FROM gaps WHERE sector = ?1 AND first_segment = ?2 AND end_segment = ?3";
             if !changes(db, sql, (gap.sector.0, gap.segments.start, gap.segments.end))? {
                 return Ok(());
             }
-            unread.into_iter().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))
+            unread.into_iter().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))?;
+            doubts::mark(db, doubted_before)
         };
         self.db.write(write).await
     }

@@ -13,6 +13,7 @@ mod buckets;
 mod burials;
 mod counts;
 mod database;
+mod doubts;
 mod dues;
 mod gaps;
 mod intents;
@@ -41,7 +42,7 @@ mod witness;
 
 use std::collections::HashSet;
 use std::fmt::Display;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 
@@ -73,6 +74,8 @@ use crate::renewal::Schedule;
 pub(crate) struct Catalogue {
     db: Database,
     doubting: AtomicBool,
+    /// See [`Catalogue::doubt_files_paid_before`].
+    doubted_before: AtomicU32,
     incomplete: IncompleteCache,
     known_buckets: Mutex<HashSet<Bucket>>,
     /// The least serial that this gateway has newly recorded since the rescue last asked.
@@ -104,8 +107,18 @@ impl Catalogue {
         let incomplete = IncompleteCache::default();
         let cache = incomplete.clone();
         db.read(move |db| cache.refresh(db)).await?;
-        let (doubting, known_buckets, oldest_news, witness, schedule) = Default::default();
-        Ok(Self { db, doubting, incomplete, known_buckets, oldest_news, witness, schedule })
+        let (doubting, doubted_before, known_buckets, oldest_news, witness, schedule) =
+            Default::default();
+        Ok(Self {
+            db,
+            doubting,
+            doubted_before,
+            incomplete,
+            known_buckets,
+            oldest_news,
+            witness,
+            schedule,
+        })
     }
 
     /// Sets the periods by which renewals' charges are summed. It comes before any is recorded.

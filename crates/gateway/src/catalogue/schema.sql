@@ -154,7 +154,8 @@ CREATE TABLE unbilled (version INTEGER PRIMARY KEY) STRICT;
 
 -- Each listed file, the price of renewing it, and the window until which its tenant has paid. A
 -- file has `lapsed` once a renewal was missed and its grace period was bought. The bucket is 0 if
--- only a renewal of the file has been recorded, as happens in a rebuild.
+-- only a renewal of the file has been recorded, as happens in a rebuild. A file that has lapsed and
+-- has no bucket is in doubt: see doubts.rs.
 CREATE TABLE dues (
     version INTEGER PRIMARY KEY,
     bucket INTEGER NOT NULL,

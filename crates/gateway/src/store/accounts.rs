@@ -97,8 +97,9 @@ impl Store {
         if !self.leads() {
             return Ok(());
         }
-        if let Some(statement) = self.catalogue.new_statement(self.statements.read().await?).await?
-        {
+        let (last, next_end) =
+            (self.statements.read().await?, self.window().after(self.profile.term_windows));
+        if let Some(statement) = self.catalogue.new_statement(last, next_end).await? {
             // A gateway that has lost its lease would leave out what its successor has charged.
             self.assured().await?;
             self.statements.write(statement).await?;

@@ -29,6 +29,8 @@ impl Store {
             let kept = stream::iter(due).map(|burial| self.keep_burial(burial, soon, &ends));
             let kept: Vec<_> = kept.buffer_unordered(BURIALS_AT_ONCE).collect().await;
             kept.into_iter().collect::<Result<(), _>>()?;
+            // The statement tells a rebuild how long the tombstones last.
+            self.save_usage().await?;
         }
         Ok(())
     }

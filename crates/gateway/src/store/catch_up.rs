@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 use super::Store;
 use super::read_back::{Interrupted, ReadBack};
 use super::statements::StatementError;
-use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
+use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId, Statement};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -70,7 +70,8 @@ impl Store {
     pub(super) async fn settle_all(&self, retired: Vec<RunId>) -> Result<(), Behind> {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
-        self.catalogue.restore_usage(self.statements.read().await?).await?;
+        let statement = self.note_missed_tombstones(&survey).await?;
+        self.catalogue.restore_usage(statement).await?;
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
@@ -87,6 +88,27 @@ impl Store {
             self.catalogue.accept_gaps().await?;
         }
         Ok(self.catalogue.forget_runs(retired).await?)
+    }
+
+    /// Gives the last statement, once it says which files may have been hidden by tombstones that
+    /// ended before this catalogue could read them. Every later rebuild must doubt those too.
+    async fn note_missed_tombstones(&self, survey: &Survey) -> Result<Statement, Behind> {
+        let (mut statement, now) = (self.statements.read().await?, self.network.time().await?);
+        let claimed = self.catalogue.claimed_sectors().await?;
+        let is_behind = self.catalogue.is_behind(&statement).await?
+            || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector));
+        if is_behind
+            && statement.tombstones_last_until < now.window
+            && let Some(window) = self.schedule.outlived_tombstone_before(now.window)
+        {
+            tracing::warn!(
+                "nothing shows that a gateway has kept the tombstones until now, so files whose \
+                 paid time is over will not be served by name"
+            );
+            statement.doubted_before = window;
+            self.statements.write(statement.clone()).await?;
+        }
+        Ok(statement)
     }
 
     /// Settles the writes of runs that have been retired, while others go on. All that they
@@ -200,6 +222,9 @@ impl Store {
 
     /// Tries each gap once, and returns those that remain.
     async fn fill_gaps(&self) -> Result<Vec<Gap>, Behind> {
+        self.catalogue
+            .doubt_files_paid_before(self.statements.read().await?.doubted_before)
+            .await?;
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");

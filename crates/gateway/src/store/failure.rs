@@ -7,6 +7,7 @@ use protocol::Credits;
 use super::statements::StatementError;
 use crate::archive::SaveError;
 use crate::catalogue::CatalogueError;
+use crate::names::Serial;
 use crate::tenants::TenantError;
 
 /// Each of these means that the write was not saved, never will be, and cost the tenant nothing.
@@ -62,6 +63,12 @@ pub(crate) enum Failure {
          cannot be read yet; try again later, or ask its operator"
     )]
     Incomplete,
+    #[error(
+        "the gateway cannot be sure that {key:?} was not deleted or overwritten, because it rebuilt \
+         its catalogue after the file's paid time was over. Read or copy it by its version id, \
+         {version}, or delete it"
+    )]
+    MayBeHidden { key: String, version: Serial },
     /// The message is for the tenant.
     #[error("{0}")]
     Network(String),

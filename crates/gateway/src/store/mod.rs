@@ -200,8 +200,11 @@ impl Store {
     /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call
     /// this before the lookup that it qualifies.
     pub(crate) fn forbidding_gaps(&self) -> Option<Incomplete> {
-        let allows_stale = self.stale_from.is_some_and(|from| from <= Instant::now());
-        self.catalogue.incomplete().filter(|_| !allows_stale)
+        self.catalogue.incomplete().filter(|_| !self.allows_stale())
+    }
+
+    fn allows_stale(&self) -> bool {
+        self.stale_from.is_some_and(|from| from <= Instant::now())
     }
 
     /// For an answer that any unread sector could change, such as a listing.

@@ -21,6 +21,7 @@ use super::catch_up::ASK_TIMEOUT;
 use super::renewal::SECTORS_AT_ONCE;
 use super::{Failure, Store};
 use crate::catalogue::{CatalogueError, Incomplete, Page, Query, Term, Version};
+use crate::metadata::Rent;
 use crate::names::{Name, Serial};
 
 const REVIEWS_AT_ONCE: usize = 256;
@@ -58,13 +59,37 @@ impl Store {
             (Some(_), Some(_)) => false,
             (None, wanted) => wanted.is_none_or(|wanted| incomplete.may_supersede(wanted)),
         };
-        if incomplete.is_some_and(may_be_unread) { Err(Failure::Incomplete) } else { Ok(found) }
+        if incomplete.is_some_and(may_be_unread) {
+            return Err(Failure::Incomplete);
+        }
+        // A file whose first term is not nearly over is younger than any tombstone that has ended.
+        let is_old = |rent: Rent| rent.paid <= self.schedule.due_by(self.window());
+        if let (Some(newest), None) = (&found, id)
+            && newest.metadata.rent.is_some_and(is_old)
+        {
+            self.check_undoubted(vec![newest.id]).await?;
+        }
+        Ok(found)
+    }
+
+    /// Fails if a tombstone that has ended may have hidden one of these files.
+    async fn check_undoubted(&self, versions: Vec<Serial>) -> Result<(), Failure> {
+        match self.catalogue.first_in_doubt(versions).await? {
+            Some(version) if !self.allows_stale() => {
+                let claim = self.catalogue.claim(version).await?;
+                let key = claim.map(|claim| claim.entry.label.key).unwrap_or_default();
+                Err(Failure::MayBeHidden { key, version })
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
         self.check_complete()?;
         let list = || self.catalogue.list_objects(query.clone());
-        self.without_ended(list, |page| page.terms.clone()).await
+        let page = self.without_ended(list, |page| page.terms.clone()).await?;
+        self.check_undoubted(page.terms.iter().map(|term| term.version).collect()).await?;
+        Ok(page)
     }
 
     pub(crate) async fn list_versions(&self, query: Query) -> Result<Page, Failure> {

@@ -90,7 +90,7 @@ async fn gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them(site: S
     let (later, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
     assert!(incomplete.may_supersede(unread) && !incomplete.may_supersede(later));
     catalogue.record(receipt(later.0 as usize, "key", file())).await.unwrap();
-    assert_eq!(catalogue.new_statement(Statement::default()).await.unwrap(), None);
+    assert_eq!(catalogue.new_statement(Statement::default(), Window(0)).await.unwrap(), None);
     catalogue.record(receipt(unread.0 as usize, "key", Kind::Deletion)).await.unwrap();
     assert_eq!(catalogue.version(&bucket().key("key"), None).await.unwrap().unwrap().id, later);
 
@@ -120,8 +120,8 @@ async fn a_rebuild_from_a_statement_charges_every_write_exactly_once(site: Site)
     let (ended, in_flight, kept) = (write("a").await, write("b").await, write("c").await);
     lost.record(ended).await.unwrap();
     lost.record(kept.clone()).await.unwrap();
-    let statement = lost.new_statement(Statement::default()).await.unwrap().unwrap();
-    assert_eq!(lost.new_statement(statement.clone()).await.unwrap(), None);
+    let statement = lost.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
+    assert_eq!(lost.new_statement(statement.clone(), Window(0)).await.unwrap(), None);
 
     let (rebuilt, receipts) = (open(&site).await, [in_flight, kept, write("d").await]);
     for catalogue in [&lost, &rebuilt, &rebuilt] {
@@ -147,8 +147,8 @@ async fn a_statement_that_a_deposed_gateway_makes_erases_no_charge_of_its_succes
     for receipt in [&ours, &theirs] {
         successor.record(receipt.clone()).await.unwrap();
     }
-    let written = successor.new_statement(Statement::default()).await.unwrap().unwrap();
-    deposed.new_statement(written.clone()).await.unwrap().unwrap();
+    let written = successor.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
+    deposed.new_statement(written.clone(), Window(0)).await.unwrap().unwrap();
 
     deposed.restore_usage(written).await.unwrap();
     deposed.record(theirs).await.unwrap();
@@ -170,7 +170,7 @@ async fn a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once(site:
     for receipt in [&file, &ended, &found, &forgotten] {
         lost.record(receipt.clone()).await.unwrap();
     }
-    let statement = lost.new_statement(Statement::default()).await.unwrap().unwrap();
+    let statement = lost.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
     let refund = async |it: &Catalogue| it.refund_lost_renewals(Some(Window(150))).await.unwrap().0;
     assert_eq!(refund(&lost).await, 0);
 
@@ -199,7 +199,7 @@ async fn a_gap_does_not_swallow_a_longer_one_with_the_same_start(site: Site) {
 async fn an_entry_that_had_ended_is_not_charged_for_again_when_it_is_read_again(site: Site) {
     let (catalogue, ended) = (open(&site).await, receipt(2, "key", file()));
     catalogue.record(ended.clone()).await.unwrap();
-    catalogue.new_statement(Statement::default()).await.unwrap().unwrap();
+    catalogue.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
     catalogue.end_term(Serial(2), Window(9)).await.unwrap();
     assert!(catalogue.claim(Serial(2)).await.unwrap().is_none());
     catalogue.record(ended).await.unwrap();

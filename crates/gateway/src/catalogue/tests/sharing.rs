@@ -155,7 +155,7 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
     assert_eq!(there.begin(save(theirs)).await.unwrap().1, Turn::NoSuchUpload);
     for is_billed in [false, true] {
         if is_billed {
-            here.new_statement(Default::default()).await.unwrap();
+            here.new_statement(Default::default(), Window(0)).await.unwrap();
         }
         here.forget_saved_parts().await.unwrap();
         assert_eq!(here.saved_part(id).await.unwrap().is_none(), is_billed);

@@ -55,7 +55,7 @@ async fn only_the_newest_tags_of_a_lasting_file_are_kept_and_none_is_charged_twi
     catalogue.record(tag_entry(2, 1)).await.unwrap();
     assert_eq!(catalogue.usage("lab".into()).await.unwrap().spent, Credits(3 * 7));
 
-    catalogue.new_statement(Statement::default()).await.unwrap().unwrap();
+    catalogue.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
     assert!(!is_needed(2).await);
     assert_eq!(due(LATER).await, [Serial(3)]);
     catalogue.end_term(Serial(1), LATER).await.unwrap();
