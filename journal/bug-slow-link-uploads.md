@@ -25,7 +25,7 @@ gateways closed sectors and sent their batches again, which [made the overload w
 - Both calls go on while their bytes move. A verifier's fetch still ends after a quarter of a window.
 - At most 128 KiB wait unsent in a calling socket.
 
-**Tests.** The five in `crates/gateway/tests/planner/links.rs` make the gateway's link, the verifiers', one node's and every node's slow in turn, and bound the bytes that are sent.
+**Tests.** The five in `crates/archive/tests/planner/links.rs` make the gateway's link, the verifiers', one node's and every node's slow in turn, and bound the bytes that are sent.
 `a_long_request_on_a_slow_link_does_not_hold_up_the_pings_that_keep_it_open` and `a_reply_that_keeps_coming_is_waited_for_but_not_for_ever` use real sockets.
 On a real network whose gateway had 20 Mbit/s, the AWS CLI then saved 100 MiB in 150 s, where three copies need 126 s. The gateway sent 360 MB, with headers and 41 small files (one run).
 

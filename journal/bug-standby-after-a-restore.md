@@ -6,7 +6,7 @@
 The ledger was restored, and A was started. For about two seconds A served the old version and the deleted file, and gave 404 for the new one. If the three nodes with B's writes were down when A started, it did so for good, even after a rebuild.
 A gateway that was frozen from before B's start until after the restore also went on serving the old version.
 
-**The cause.** A gateway's [witness](../crates/gateway/src/catalogue/witness.rs) shows only that its catalogue is as it left it. That no other catalogue has had the key since follows from the ledger's still naming its lease, and the restore had brought that lease back.
+**The cause.** A gateway's [witness](../crates/catalogue/src/witness.rs) shows only that its catalogue is as it left it. That no other catalogue has had the key since follows from the ledger's still naming its lease, and the restore had brought that lease back.
 So A answered at once. The witness also excused it from waiting for silent nodes when it [searched for forgotten writes](bug-restore-and-lost-catalogue.md). It then noted in the usage file that all was recovered, so no later rebuild searched again.
 
 **The fix.** Nothing on a restored ledger can show who had a key last, so no catalogue is believed.

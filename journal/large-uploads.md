@@ -30,7 +30,7 @@ An abandoned part is charged once and has no rent, so nothing renews it.
 
 These are on virtual time, with nodes that seal 4.8 MB/s and a segment that takes about 3 s to save. They compare policies, and are no measurement of a network:
 
-    cargo nextest run -p gateway --test planner --no-capture large::
+    cargo nextest run -p archive --test planner --no-capture large::
 
 | | |
 |---|---|

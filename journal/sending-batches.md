@@ -8,7 +8,7 @@ and 6 at 250 uploads a minute on `production`.
 The earlier write path spread its decisions over async tasks, so only a real network could test them. Now they are all in one state machine with time as an argument, and a driver makes the calls.
 The figures below are from that planner on virtual time, against modelled nodes and a modelled ledger. They compare policies, and are no measurement of a network:
 
-    cargo nextest run -p gateway --test planner --no-capture
+    cargo nextest run -p archive --test planner --no-capture
 
 ## A piece gets its place when its batch leaves
 

@@ -5,7 +5,7 @@
 use arbitrary::Arbitrary;
 use fuzz::Damage;
 use fuzz::receipt::{SAVED, Tie, owner};
-use gateway::archive::DirectoryKey;
+use archive::DirectoryKey;
 use protocol::Record;
 
 #[derive(Arbitrary, Debug)]

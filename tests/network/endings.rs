@@ -241,7 +241,7 @@ async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt
     let key = daemon::load_key(&config.key_file).unwrap();
     let network = client::Network::open(&config.network_file, &key).unwrap();
     let mut jobs = daemon::Jobs::new(&mut registry);
-    let archive = gateway::archive::Archive::start(network, None, &mut registry, &mut jobs);
+    let archive = archive::Archive::start(network, None, &mut registry, &mut jobs);
     archive.open_sectors(|_| async { true });
     let label = &first.claim.entry.label;
     let save = async || {

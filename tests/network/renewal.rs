@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use archive::Archive;
 use cheat::{Liar, Payer};
-use gateway::archive::Archive;
 use prometheus_client::registry::Registry;
 use protocol::{Label, Profile, Receipt};
 use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};

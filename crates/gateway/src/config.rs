@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use protocol::SectorId;
+use s3::tls::TlsFiles;
 use serde::{Deserialize, Serialize};
 
 /// A gateway's configuration file.
@@ -88,14 +89,4 @@ pub struct Config {
     // machines. Neither its gain nor its cost was measured, and no journal entry discusses the
     // default. journal/operators.md records a run with it.
     pub tls: Option<TlsFiles>,
-}
-
-/// Two PEM files. They are read again every few seconds, so a renewal needs no restart.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsFiles {
-    /// The gateway's certificate, and then any that lead from it to a root.
-    pub certificate_file: PathBuf,
-    /// Its private key.
-    pub key_file: PathBuf,
 }

@@ -1,23 +1,12 @@
 //! A lab's door to the network: it speaks S3, encrypts and packs files, and keeps the names.
 //!
-//! An upload goes down through `s3` (signatures, checksums, XML), `store` (order, retries, credit)
-//! and [`archive`] (encryption, packing, sectors), and its receipt ends in `catalogue`.
+//! This crate reads the configuration, and starts the layers. An upload goes down through [`s3`]
+//! (signatures, checksums, XML), [`objects`] (order, retries, credit) and [`archive`] (encryption,
+//! packing, sectors), and its receipt ends in the [`catalogue`].
 
-mod access_log;
-pub mod archive;
-mod catalogue;
-mod checksum;
 mod config;
-mod lab_page;
-mod metadata;
-mod names;
-mod renewal;
 mod run;
-mod s3;
-mod settings;
 mod sharing;
-mod store;
-mod tenants;
 
 use std::io;
 use std::time::Duration;
@@ -26,11 +15,12 @@ use client::Network;
 use protocol::Committee;
 use protocol::calls::question::LeaseOf;
 
-pub use access_log::AccessRecord;
 pub use catalogue::{CatalogueError, LinkError, Usage};
-pub use config::{Config, TlsFiles};
+pub use config::Config;
 pub use metadata::saved_headers;
 pub use run::run;
+pub use s3::AccessRecord;
+pub use s3::tls::TlsFiles;
 pub use tenants::{Access, AccessKey, Scope, Secret, TenantError, Tenants};
 
 const LEASE_TIMEOUT: Duration = Duration::from_secs(15);

@@ -3,16 +3,33 @@
 use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use catalogue::{Link, Newcomer, Site, Witness};
 use tempfile::NamedTempFile;
 
 use crate::Config;
-use crate::catalogue::{Link, Newcomer, Site, Witness};
 
 impl Config {
     pub(crate) fn shared_dir(&self) -> &Path {
         self.shared_dir.as_ref().unwrap_or(&self.data_dir)
+    }
+
+    pub(crate) fn access_log_dir(&self) -> PathBuf {
+        self.access_log_dir.clone().unwrap_or_else(|| self.shared_dir().join("access-log"))
+    }
+
+    pub(crate) fn store_options(&self) -> objects::Options {
+        objects::Options {
+            data_dir: self.data_dir.clone(),
+            shared_dir: self.shared_dir().into(),
+            tenants_file: self.tenants_file.clone(),
+            read_cache_bytes: self.read_cache_bytes,
+            least_billed_bytes: self.least_billed_bytes,
+            lost_sectors: self.lost_sectors.clone(),
+            serve_incomplete_after_s: self.serve_incomplete_after_s,
+            read_only: self.read_only,
+        }
     }
 
     pub(crate) fn site(&self) -> Site {

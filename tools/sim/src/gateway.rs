@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use gateway::archive::planner::{
+use archive::planner::{
     AttemptId, BatchId, Command, Content, Destination, Event, Planner, Upload, Verdict,
 };
 use ledger::{Answers, Ledger};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gateway::archive::planner::{Destination, MaskFailure};
+use archive::planner::{Destination, MaskFailure};
 use ledger::{Answers, Ledger};
 use proof::{Commitment, DataRoot};
 use protocol::calls::node::NodeError;

@@ -60,7 +60,7 @@ pub(crate) enum Tenant {
         /// The tenant.
         name: String,
         /// `on` or `off`.
-        // Off for a new tenant. `wait_sealed` in crates/gateway/src/tenants/mod.rs says what it
+        // Off for a new tenant. `wait_sealed` in crates/tenants/src/lib.rs says what it
         // gains, why it is off and when to turn it on. See journal/quick-receipts.md.
         #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
         setting: bool,

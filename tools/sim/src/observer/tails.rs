@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gateway::archive::planner::Verdict;
+use archive::planner::Verdict;
 use ledger::{Answers, Ledger, Subject, Summons};
 use proof::SectorRoot;
 use protocol::calls::question::{Fate, FateOf, Time};

@@ -1,0 +1,163 @@
+//! What the planner is told, and what it asks for.
+
+use protocol::calls::node::NodeError;
+use protocol::{
+    Credits, Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, SectorId, Signed, Tick,
+};
+
+use crate::SaveError;
+
+/// Names an [`Upload`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct UploadId(pub u64);
+
+/// Names a batch. Its bytes stay the same wherever it is sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BatchId(pub u64);
+
+/// Names one try at saving one batch in one place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AttemptId(pub u64);
+
+/// Something that is to go into a batch.
+#[derive(Debug, Clone)]
+pub struct Upload {
+    /// Whose it is.
+    pub tenant: String,
+    /// What it is.
+    pub content: Content,
+    /// Whether it waits while nodes have no pads, as part of a large file does, or is refused.
+    pub is_patient: bool,
+    /// Whether it belongs to a large file, whose time depends on throughput and not on latency.
+    pub is_bulk: bool,
+}
+
+/// The figures that show whether the client, the gateway or the nodes limit throughput.
+#[derive(Debug, Clone, Copy)]
+pub struct Pressure {
+    /// The batches in flight that fill a new segment each.
+    pub backlog_batches: usize,
+    /// How many there may be.
+    pub backlog_limit: usize,
+    /// The bytes that are in no batch yet.
+    pub waiting_bytes: usize,
+    /// Whether every idle sector has a node with no pad to spare for a large file.
+    pub is_short_of_pads: bool,
+}
+
+/// What an upload holds, with its size in bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Content {
+    /// A file's bytes, at most a segment of them. A whole segment's worth is a batch by itself.
+    /// Anything shorter may be cut into as many as [`super::MAX_SLICES`] slices.
+    Piece(usize),
+    /// A record, which must fit an empty segment. It never goes before a piece of at most
+    /// [`super::SMALL_BYTES`] that its tenant added earlier, unless that fills a segment.
+    Record(usize),
+}
+
+/// All or part of an upload, in a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Slice {
+    /// The upload.
+    pub upload: UploadId,
+    /// How many of its next bytes.
+    pub size_bytes: usize,
+}
+
+/// Where a batch is to go.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Destination {
+    /// The sector.
+    pub sector: SectorId,
+    /// Its nodes, in the order of their seats.
+    pub nodes: [Peer; REPLICAS],
+    /// The segment's index.
+    pub segment: u32,
+    /// Where the batch starts in it.
+    pub first_page: u32,
+    /// The pads that are lent to the segment, unless this is its first batch.
+    pub pads: Option<[PadId; REPLICAS]>,
+}
+
+/// What the planner wants done. None of these may block it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Command {
+    /// Ask a node for its free pads, and answer with [`Event::Probed`].
+    Probe(Peer),
+    /// Open a sector, and answer with [`Event::Opened`] or [`Event::NotOpened`].
+    OpenSector,
+    /// Close a sector, however long that takes.
+    CloseSector(SectorId),
+    /// Tell the ledger that a segment will get no more batches, so that its pads are freed sooner.
+    CompleteSegment { sector: SectorId, segment: u32 },
+    /// Make a batch of so many pages out of these slices.
+    Pack { batch: BatchId, pages: u32, slices: Vec<Slice> },
+    /// Send a batch to three nodes, and answer for each with [`Event::Sent`] while its bytes leave,
+    /// and then with [`Event::Masked`].
+    Mask { attempt: AttemptId, batch: BatchId, to: Box<Destination> },
+    /// Submit the append and ask for its certificate. Answer with [`Event::Ordered`] if the ledger
+    /// takes it or may have, and in the end with [`Event::Decided`].
+    Append { attempt: AttemptId, batch: BatchId, masked: Box<[Signed<Masked>; REPLICAS]> },
+    /// The planner has lost interest in the answers to a [`Command::Mask`].
+    Cancel(AttemptId),
+    /// A batch is not saved, and never will be.
+    RefuseBatch(BatchId, SaveError),
+    /// What is left of an upload will not be sent.
+    RefuseUpload(UploadId, SaveError),
+}
+
+/// What has happened outside the planner.
+#[derive(Debug, Clone)]
+#[expect(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Event {
+    /// The gateway holds its key's lease, and may open sectors.
+    MayOpenSectors,
+    /// The account's credit, and the ledger's time.
+    Ledger { balance: Credits, tick: Tick },
+    /// The seal that the ledger now prefers for new sectors.
+    CurrentSeal(seal::Params),
+    /// A node's free pads of each seal, or `None` if the call failed.
+    Probed { node: PublicKey, free_pads: Option<Vec<(seal::Params, u32)>> },
+    /// A node takes batches, but has refused our reads.
+    Withholding(PublicKey),
+    /// A new sector is ours to use.
+    Opened { sector: SectorId, nodes: Box<[Peer; REPLICAS]>, seal: seal::Params },
+    /// No sector came of a request, perhaps because the ledger had no place for it.
+    NotOpened { too_few_nodes: bool },
+    /// A sector is closed, or its nodes have changed.
+    SectorLost(SectorId),
+    /// A segment is being completed early, so it takes no more batches.
+    Completing { sector: SectorId, segment: u32 },
+    /// How many bytes of a batch have left for one node so far.
+    Sent { attempt: AttemptId, seat: usize, sent_bytes: usize },
+    /// One node's answer. A signature has been checked against the request.
+    Masked { attempt: AttemptId, seat: usize, answer: Result<Box<Signed<Masked>>, MaskFailure> },
+    /// The ledger has begun to check an append, or nobody knows whether it has.
+    Ordered(AttemptId),
+    /// The ledger's last word on an append.
+    Decided(AttemptId, Verdict),
+}
+
+/// Why a node did not sign for a batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MaskFailure {
+    /// It said why.
+    Declined(NodeError),
+    /// The call failed, or the signature was for something else.
+    NoAnswer,
+}
+
+/// How an append ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// The batch has its certificate, and the planner is done with it.
+    Saved,
+    /// The transaction changed nothing.
+    Rejected(Rejection),
+    /// The batch is not saved in that place, and never will be.
+    Refused,
+    /// The ledger no longer knows, so the batch may be saved.
+    Forgotten,
+}

@@ -1,0 +1,222 @@
+//! Finding files again, with nothing but the network and the gateway's key. An entry that names a
+//! batch which was never saved is no file.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::{NoAnswer, ReadError};
+use futures::{StreamExt, stream};
+use proof::{Batch, CHUNK_BYTES, DataTree, RangeDigest};
+use protocol::{
+    Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
+};
+
+use super::Archive;
+use super::batch::within;
+use super::survey::{Certification, Found, FoundBatch, Survey};
+
+/// How many batches of one segment are turned into receipts at once.
+const BATCHES_AT_ONCE: usize = 8;
+
+/// Why some files may be missing from a recovery. Run it again when the cause is gone.
+#[derive(Debug, Clone, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says what it means")]
+pub enum RecoverError {
+    #[error(transparent)]
+    Ledger(#[from] NoAnswer),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("sector {0} has entries that this version cannot read")]
+    Malformed(SectorId),
+    #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
+    Scratch(String),
+}
+
+impl RecoverError {
+    /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
+    pub fn is_general(&self) -> bool {
+        matches!(self, Self::Ledger(_) | Self::Scratch(_) | Self::Read(ReadError::Unlocated(_)))
+    }
+}
+
+/// How far back to look for a piece. A crash can leave an entry whose piece was never saved, and
+/// without these it takes a look at every sector to be sure of that.
+#[derive(Default)]
+pub struct Floors {
+    /// For an entry whose write is known, the first sector that may hold a piece.
+    pub of_entry: Option<FloorOf>,
+    /// The first that may hold an entry which was too large for its record.
+    pub spills: SectorId,
+}
+
+type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
+
+/// A batch with a directory, being turned back into receipts.
+struct Home<'a> {
+    archive: &'a Archive,
+    survey: &'a Survey,
+    found: FoundBatch,
+    certification: Certification,
+    tree: DataTree,
+}
+
+/// What a segment gives: each entry, or why one may be missing.
+type Entries = Vec<Result<Receipt, RecoverError>>;
+
+/// One attempt to find entries again. It remembers where each batch that it has seen is saved.
+pub struct Recovery {
+    archive: Archive,
+    survey: Survey,
+}
+
+impl Recovery {
+    /// Pieces may be in any of our sectors. If one of the `lost` cannot be read, an entry whose piece
+    /// is found nowhere else is taken to be no file, where otherwise it would be an error.
+    pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
+        let survey = Survey::new(archive.clone(), lost, floors);
+        Self { archive: archive.clone(), survey }
+    }
+
+    /// A sector's segments, in order. A sector whose term is over has none.
+    pub async fn segments(&self, sector: SectorId) -> Result<Vec<Found>, RecoverError> {
+        self.survey.look_at(sector).await
+    }
+
+    /// Every entry that exists in a segment. One that cannot be recovered does not hide the others.
+    pub async fn entries(&self, segment: Found) -> Entries {
+        self.read_segment(segment).await.unwrap_or_else(|error| vec![Err(error)])
+    }
+
+    async fn read_segment(&self, segment: Found) -> Result<Entries, RecoverError> {
+        let batches = self.survey.batches_in(&segment).await?;
+        // Each read of a sealed segment costs a decode of all of it, so it is read only once.
+        let plaintext = match segment.sealed_root() {
+            Some(root) if batches.len() > 1 => {
+                let (sector, index) = segment.position();
+                Some(self.archive.0.reader.segment(sector, index, root).await?)
+            }
+            _ => None,
+        };
+        let read = |batch: Batch| {
+            let found = FoundBatch { segment: segment.clone(), batch };
+            let bytes = plaintext.as_ref().map(|plaintext| plaintext.slice(batch.bytes()));
+            async { self.read_directory(found, bytes).await.unwrap_or_else(|it| vec![Err(it)]) }
+        };
+        let reads = stream::iter(batches.to_vec()).map(read).buffered(BATCHES_AT_ONCE);
+        Ok(reads.concat().await)
+    }
+
+    /// `bytes` are the batch's, if they are at hand.
+    async fn read_directory(
+        &self,
+        found: FoundBatch,
+        bytes: Option<Bytes>,
+    ) -> Result<Entries, RecoverError> {
+        let Self { archive, survey, .. } = self;
+        let directory = &archive.0.keys.directory;
+        let read = async |chunks| archive.0.reader.chunks(&found.span(chunks)).await;
+        // Most bytes are in large files' segments, and one chunk shows that those have no entries.
+        let end = found.chunks().end;
+        if found.batch.size_bytes() == archive.segment_bytes()
+            && !directory.has_records(&read(end - 1..end).await?.bytes)
+        {
+            return Ok(Vec::new());
+        }
+        let bytes = match bytes {
+            Some(bytes) => bytes,
+            None => read(found.chunks()).await?.bytes,
+        };
+        if !directory.has_records(&bytes) {
+            return Ok(Vec::new());
+        }
+        let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
+        let certification = survey.certify(&found).await?;
+        let home = Home { archive, survey, found, certification, tree };
+        let mut receipts = Vec::new();
+        for (record, filed) in directory.read(&bytes).ok_or(home.found.malformed())? {
+            let edges = filed.edges(&bytes, &home.tree);
+            let proof = edges.placed(home.found.batch.hash, home.certification.0.clone());
+            receipts.extend(home.receipt(record, proof).await.transpose());
+        }
+        Ok(receipts)
+    }
+}
+
+impl Home<'_> {
+    async fn receipt(
+        &self,
+        record: Record,
+        proof: RecordProof,
+    ) -> Result<Option<Receipt>, RecoverError> {
+        let (entry, spill) = match record {
+            Record::Entry(entry) => (entry, None),
+            Record::Spilled(spill, _) => match self.read_spill(&spill).await? {
+                Some(entry) => (entry, Some(spill)),
+                None => return Ok(None),
+            },
+        };
+        let mut claim = Claim { entry, spill, record: proof, pieces: Vec::new() };
+        let pieces: Vec<_> = claim.parts().flat_map(|part| part.pieces.clone()).collect();
+        let (home, certificate) = &self.certification;
+        let mut certificates = BTreeMap::from([(home.certificate(), certificate.clone())]);
+        let floor = self.survey.floors.of_entry.as_ref().and_then(|floor_of| floor_of(&claim));
+        let floor = floor.unwrap_or_default();
+        for piece in &pieces {
+            let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
+            let (place, certificate) = match piece.batch {
+                Some(_) => self.survey.certify(&found).await?,
+                None => self.certification.clone(),
+            };
+            certificates.insert(place.certificate(), certificate);
+            claim.pieces.push(self.prove(piece, &found, place).await?);
+        }
+        let certificates = certificates.into_values().map(Arc::unwrap_or_clone).collect();
+        Ok(Some(Receipt { claim, certificates }))
+    }
+
+    async fn find(
+        &self,
+        piece: &Piece,
+        floor: SectorId,
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        let fills_a_segment = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
+        match &piece.batch {
+            Some(hash) => self.survey.find(hash, fills_a_segment, floor).await,
+            None => Ok(Some(self.found.clone())),
+        }
+    }
+
+    async fn read_spill(&self, spill: &Part) -> Result<Option<Entry>, RecoverError> {
+        let mut encoded = Vec::new();
+        for (number, piece) in spill.pieces.iter().enumerate() {
+            let Some(found) = self.find(piece, self.survey.floors.spills).await? else {
+                return Ok(None);
+            };
+            let read = self.archive.0.reader.chunks(&found.span(piece.chunks())).await?;
+            let mut bytes = read.bytes[..piece.size_bytes as usize].to_vec();
+            spill.key.apply(number, 0, &mut bytes);
+            encoded.extend(bytes);
+        }
+        codec::decode(&encoded).map(Some).map_err(|_| self.found.malformed())
+    }
+
+    async fn prove(
+        &self,
+        piece: &Piece,
+        found: &FoundBatch,
+        place: Place,
+    ) -> Result<PieceProof, RecoverError> {
+        let (shared, chunks) = (&self.archive.0, piece.chunks());
+        let within = if chunks == found.chunks() {
+            None
+        } else if piece.batch.is_none() {
+            Some(within(&self.tree, chunks.clone()).ok_or(found.malformed())?)
+        } else {
+            let read = shared.reader.chunks(&found.span(chunks.clone())).await?;
+            let digest = RangeDigest::of(found.batch.size_bytes(), chunks.clone(), &read.bytes);
+            Some(Within { digest: digest.map_err(|_| found.malformed())?, proof: read.proof })
+        };
+        Ok(PieceProof { place, within, grant: shared.keys.grant(found.batch.hash, chunks) })
+    }
+}

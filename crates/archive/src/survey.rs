@@ -1,0 +1,340 @@
+//! Learning where the gateway's batches are saved, since entries name them only by their hashes.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use client::{CertifyBatchError, NoAnswer, ReadError, Span};
+use daemon::lock;
+use futures::{StreamExt, future, stream};
+use proof::{Batch, DataRoot};
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::calls::tails::BatchesOf;
+use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
+use tokio::sync::OnceCell;
+
+use super::batch_index::BatchIndex;
+use super::sealed::SealedPrefix;
+use super::{Archive, Floors, RecoverError};
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const SECTORS_AT_ONCE: usize = 32;
+/// Listing the batches of an old segment costs its node a decode.
+const LISTINGS_AT_ONCE: usize = 16;
+/// A few times as many as a rebuild and its searches work on at once.
+const SECTORS_REMEMBERED: usize = 256;
+
+/// It looks at no more sectors than it must, newest first. Only a batch that was never saved
+/// makes it look at all those above its floor.
+pub(crate) struct Survey {
+    archive: Archive,
+    pub(crate) floors: Floors,
+    lost: BTreeSet<SectorId>,
+    looks: Mutex<Looks>,
+    /// The batches of every segment that has been listed. It also has each sealed segment as if one
+    /// batch filled it, since such a batch has the segment's root as its hash.
+    index: BatchIndex,
+    /// The searches for full and for other batches. The first need not list sealed segments.
+    rest: [tokio::sync::Mutex<Rest>; 2],
+}
+
+/// What a sector holds.
+struct Listing {
+    id: SectorId,
+    is_open: bool,
+    sealed: Option<Arc<SealedPrefix>>,
+    /// The batches of each of its segments, once they have been asked for.
+    batches: Vec<OnceCell<Result<Arc<[Batch]>, RecoverError>>>,
+}
+
+/// It is `None` if nothing is saved in the sector.
+type Look = Result<Option<Arc<Listing>>, RecoverError>;
+
+/// What came of looking at the latest sectors, and at any that could not be reached, so that those
+/// are waited for only once.
+#[derive(Default)]
+struct Looks {
+    by_sector: HashMap<SectorId, Arc<OnceCell<Look>>>,
+    oldest_first: VecDeque<SectorId>,
+}
+
+impl Looks {
+    fn of(&mut self, id: SectorId) -> Arc<OnceCell<Look>> {
+        if !self.by_sector.contains_key(&id) {
+            self.oldest_first.push_back(id);
+        }
+        let look = self.by_sector.entry(id).or_default().clone();
+        if self.oldest_first.len() > SECTORS_REMEMBERED
+            && let Some(oldest) = self.oldest_first.pop_front()
+            && !matches!(self.by_sector[&oldest].get(), Some(Err(_)))
+        {
+            self.by_sector.remove(&oldest);
+        }
+        look
+    }
+}
+
+#[derive(Default)]
+struct Rest {
+    /// Those not yet looked at, ascending, from the lowest floor so far.
+    sectors: Vec<SectorId>,
+    listed_from: Option<SectorId>,
+    /// After this, a batch that is not found may be saved all the same.
+    failure: Option<RecoverError>,
+}
+
+/// A saved segment.
+#[derive(Clone)]
+pub struct Found {
+    sector: Arc<Listing>,
+    index: u32,
+}
+
+/// A saved batch.
+#[derive(Clone)]
+pub(crate) struct FoundBatch {
+    pub(crate) segment: Found,
+    pub(crate) batch: Batch,
+}
+
+/// A batch's place, and the certificate that it refers to.
+pub(crate) type Certification = (Place, Arc<Certified<Saved>>);
+
+impl Survey {
+    pub(crate) fn new(archive: Archive, lost: &[SectorId], floors: Floors) -> Self {
+        let lost = lost.iter().copied().collect();
+        Self {
+            archive,
+            floors,
+            lost,
+            looks: Mutex::default(),
+            index: BatchIndex::default(),
+            rest: Default::default(),
+        }
+    }
+
+    /// Where a batch is saved, or `None` if it is nowhere from `floor` on.
+    pub(crate) async fn find(
+        &self,
+        hash: &DataRoot,
+        is_known_full: bool,
+        floor: SectorId,
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        if let Some(found) = self.known(hash).await? {
+            return Ok(Some(found));
+        }
+        let mut rest = self.rest[usize::from(is_known_full)].lock().await;
+        let Rest { sectors, listed_from, failure } = &mut *rest;
+        if listed_from.is_none_or(|from| floor < from) {
+            (*sectors, *listed_from) = (self.list_from(floor).await?, Some(floor));
+        }
+        loop {
+            if let Some(found) = self.known(hash).await? {
+                return Ok(Some(found));
+            } else if sectors.last() < Some(&floor) {
+                return failure.clone().map_or(Ok(None), Err);
+            }
+            let first = sectors.len().saturating_sub(SECTORS_AT_ONCE);
+            let failed = self.index(&sectors[first..], !is_known_full).await;
+            sectors.truncate(first);
+            *failure = failed.or(failure.take());
+        }
+    }
+
+    async fn known(&self, hash: &DataRoot) -> Result<Option<FoundBatch>, RecoverError> {
+        let Some((id, index, batch)) = self.index.locate(*hash).await? else { return Ok(None) };
+        match self.look(id).await? {
+            // These verifiers are behind those who listed the batch.
+            Some(sector) if sector.batches.len() <= index as usize => Err(NoAnswer::Timeout.into()),
+            Some(sector) => Ok(Some(FoundBatch { segment: Found { sector, index }, batch })),
+            None => Ok(None),
+        }
+    }
+
+    /// Learns what these sectors hold, and returns a reason if some of it may have been missed.
+    async fn index(&self, sectors: &[SectorId], lists_sealed: bool) -> Option<RecoverError> {
+        let mut failures = Vec::new();
+        let mut unlisted = Vec::new();
+        let looks = future::join_all(Vec::from_iter(sectors.iter().map(|id| self.look_at(*id))));
+        for (id, look) in sectors.iter().zip(looks.await) {
+            match look {
+                Ok(segments) => unlisted.extend(segments),
+                Err(error) => failures.push((*id, error)),
+            }
+        }
+        unlisted.retain(|segment| lists_sealed || segment.sealed_root().is_none());
+        let list = |segment: Found| async move {
+            Some((segment.sector.id, self.batches_in(&segment).await.err()?))
+        };
+        let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
+        failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
+        failures.retain(|(id, error)| error.is_general() || !self.lost.contains(id));
+        failures.pop().map(|(_, error)| error)
+    }
+
+    /// Lists a sector's segments, and certifies those that are sealed.
+    pub(crate) async fn look_at(&self, id: SectorId) -> Result<Vec<Found>, RecoverError> {
+        Ok(self.look(id).await?.iter().flat_map(Found::all_in).collect())
+    }
+
+    async fn look(&self, id: SectorId) -> Look {
+        let look = lock(&self.looks).of(id);
+        look.get_or_init(|| self.fetch_listing(id)).await.clone()
+    }
+
+    async fn fetch_listing(&self, id: SectorId) -> Look {
+        let listing = match self.ask_about(id).await {
+            Ok(listing) if !listing.batches.is_empty() => Arc::new(listing),
+            Ok(_) | Err(RecoverError::Read(ReadError::Gone(_))) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        let whole = |segment: Found| {
+            let batch = Batch::full(self.archive.segment_bytes(), segment.sealed_root()?);
+            Some((id, segment.index, batch))
+        };
+        self.index.add(Found::all_in(&listing).filter_map(whole).collect()).await?;
+        Ok(Some(listing))
+    }
+
+    async fn ask_about(&self, id: SectorId) -> Result<Listing, RecoverError> {
+        // A liar and a verifier that is behind are f+1, and could hide the sector's last batches.
+        let (network, question) = (&self.archive.0.network, Locate(id));
+        let info = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
+        let info = info.ok_or(ReadError::Gone(id))?;
+        let sealed = match info.sealed_segments {
+            0 => None,
+            count => Some(self.archive.sealed_prefix(id, count).await?),
+        };
+        let count = (info.segments as usize).max(sealed.as_ref().map_or(0, |it| it.roots.len()));
+        Ok(Listing { id, is_open: info.open, sealed, batches: vec![OnceCell::new(); count] })
+    }
+
+    /// The batches of a segment, in order.
+    pub(crate) async fn batches_in(&self, segment: &Found) -> Result<Arc<[Batch]>, RecoverError> {
+        let list = || async {
+            let root = segment.sealed_root();
+            if let Some(root) = root
+                && let Some(batches) = self.index.listing(root).await?
+            {
+                return Ok(batches.into());
+            }
+            let batches = self.list_batches(segment).await?;
+            let (id, index) = segment.position();
+            self.index.add(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
+            if let Some(root) = root {
+                self.index.keep_listing(root, &batches).await?;
+            }
+            Ok(batches.into())
+        };
+        segment.sector.batches[segment.index as usize].get_or_init(list).await.clone()
+    }
+
+    async fn list_batches(&self, found: &Found) -> Result<Vec<Batch>, RecoverError> {
+        let (sector, segment) = (found.sector.id, found.index);
+        let root = match found.sealed_root() {
+            Some(root) => root,
+            None => {
+                // A quorum's answer has every batch that a receipt names.
+                let question = BatchesOf { sector, segment };
+                let network = &self.archive.0.network;
+                match network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await? {
+                    Some(saved) if saved.is_complete || found.may_grow() => {
+                        return Ok(saved.batches);
+                    }
+                    // These verifiers are behind those who said that it was complete.
+                    Some(_) => return Err(NoAnswer::Timeout.into()),
+                    None => self.sealed_since(found).await?.roots[segment as usize],
+                }
+            }
+        };
+        Ok(self.archive.0.reader.batches(sector, segment, root).await?)
+    }
+
+    /// For a segment that was masked when we looked, and whose batches the ledger has since forgotten.
+    async fn sealed_since(&self, found: &Found) -> Result<Arc<SealedPrefix>, RecoverError> {
+        self.archive.sealed_prefix(found.sector.id, found.index + 1).await
+    }
+
+    /// Places a batch under a sealed certificate if there was one, and never waits for a seal.
+    pub(crate) async fn certify(&self, found: &FoundBatch) -> Result<Certification, RecoverError> {
+        let FoundBatch { segment, batch } = found;
+        let sector = segment.sector.id;
+        let prefix = match segment.sealed_prefix() {
+            Some(prefix) => prefix.clone(),
+            None => {
+                let placed = PlacedBatch { segment: segment.index, batch: *batch };
+                match self.archive.0.network.certify_batch(sector, placed).await {
+                    Ok(certificate) => {
+                        return Ok((Place::of_batch(sector, placed), Arc::new(certificate)));
+                    }
+                    Err(CertifyBatchError::Unknown(error)) => return Err(error.into()),
+                    // The ledger listed it, so it has been sealed since, or its term is over.
+                    Err(_) => self.sealed_since(segment).await?,
+                }
+            }
+        };
+        let batches = self.batches_in(segment);
+        let placement = self.archive.placement(&prefix, segment.index, *batch, batches).await?;
+        let place = placement.places.get(batch).ok_or(RecoverError::Malformed(sector))?;
+        Ok((place.clone(), placement.certificate.clone()))
+    }
+
+    async fn list_from(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
+        let network = &self.archive.0.network;
+        let (mut sectors, mut next) = (Vec::new(), Some(floor));
+        while let Some(from) = next {
+            let question = SectorsOf { owner: network.key().public(), from };
+            let page = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
+            sectors.extend(page.sectors);
+            next = page.next;
+        }
+        Ok(sectors)
+    }
+}
+
+impl Found {
+    fn all_in(sector: &Arc<Listing>) -> impl Iterator<Item = Self> {
+        (0..sector.batches.len() as u32).map(|index| Self { sector: sector.clone(), index })
+    }
+
+    /// Whether its sector may get more.
+    pub fn is_open(&self) -> bool {
+        self.sector.is_open
+    }
+
+    /// Whether it is the masked end of an open sector, and so may get more batches.
+    fn may_grow(&self) -> bool {
+        let is_last = self.index as usize + 1 == self.sector.batches.len();
+        self.sector.is_open && is_last && self.sealed_root().is_none()
+    }
+
+    pub(crate) fn position(&self) -> (SectorId, u32) {
+        (self.sector.id, self.index)
+    }
+
+    /// Its data root, if all three nodes had sealed it when we looked.
+    pub(crate) fn sealed_root(&self) -> Option<DataRoot> {
+        self.sector.sealed.as_ref()?.roots.get(self.index as usize).copied()
+    }
+
+    fn sealed_prefix(&self) -> Option<&Arc<SealedPrefix>> {
+        self.sealed_root().and(self.sector.sealed.as_ref())
+    }
+}
+
+impl FoundBatch {
+    pub(crate) fn span(&self, chunks: Range<u32>) -> Span {
+        let (sector, index) = self.segment.position();
+        Span { sector, index, batch: self.batch, chunks }
+    }
+
+    /// All its chunks, counted from its start.
+    pub(crate) fn chunks(&self) -> Range<u32> {
+        0..self.batch.chunks().len() as u32
+    }
+
+    pub(crate) fn malformed(&self) -> RecoverError {
+        RecoverError::Malformed(self.segment.sector.id)
+    }
+}

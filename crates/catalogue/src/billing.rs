@@ -1,0 +1,200 @@
+//! Tenants' usage. It is the sum over all the entries that were ever saved, but the network drops an
+//! entry at the end of its term. So the totals are also kept outside the catalogue, as a
+//! [`Statement`], and a rebuild adds to that only the entries which it does not cover.
+//!
+//! A renewal's entry is all that says what its charge paid for. If that is lost together with the
+//! catalogue, the files fall due again. So a statement also has the sums of recent renewals, and
+//! what a rebuild does not find of them is given back.
+
+use std::collections::BTreeMap;
+
+use metadata::Metadata;
+use metadata::names::Serial;
+use protocol::{Credits, Window};
+use serde::{Deserialize, Serialize};
+
+use super::sql::{Db, Row, all, exists, first, run};
+use super::{Catalogue, Result, gaps, serials};
+
+/// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// What it has been charged.
+    pub spent: Credits,
+    /// The size of all its versions together.
+    pub bytes: u64,
+    /// How many versions of files there are.
+    pub versions: u64,
+}
+
+/// Every tenant's usage at one moment, and exactly which writes it counts.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// It counts every write with a serial up to this one, except those that were `in_flight`.
+    through: Serial,
+    in_flight: Vec<Serial>,
+    tenants: BTreeMap<String, Usage>,
+    /// What that counts for recent renewals, by tenant and period.
+    #[serde(default)]
+    renewals: Vec<(String, Window, Credits)>,
+    /// Until this window the network is sure to have a tombstone over every hidden version.
+    #[serde(default)]
+    pub tombstones_last_until: Window,
+    /// See [`Catalogue::doubt_files_paid_before`].
+    #[serde(default)]
+    pub doubted_before: Window,
+}
+
+impl Catalogue {
+    pub async fn usage(&self, tenant: String) -> Result<Usage> {
+        self.db.read(move |db| usage(db, &tenant)).await
+    }
+
+    /// Returns `None` if nothing has changed since the `last` statement, or if the catalogue has a
+    /// gap, since a statement would claim to count the entries in it.
+    /// Whatever is saved from now on lasts until `next_end`.
+    pub async fn new_statement(
+        &self,
+        last: Statement,
+        next_end: Window,
+    ) -> Result<Option<Statement>> {
+        let write = move |db: Db| {
+            let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
+            let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
+            let tenants = BTreeMap::from_iter(tenants);
+            let sql = "SELECT ends FROM burials ORDER BY ends LIMIT 1";
+            let first_end = first(db, sql, (), |row| row.get(0))?.unwrap_or(next_end);
+            let tombstones_last_until = first_end.min(next_end).max(last.tombstones_last_until);
+            let is_same =
+                tenants == last.tenants && tombstones_last_until == last.tombstones_last_until;
+            if is_same || gaps::any(db)? {
+                return Ok(None);
+            }
+            let in_flight =
+                all(db, "SELECT version FROM intents", (), |row| row.get(0).map(Serial))?;
+            // A later serial could cover writes of a gateway that has taken the key unbeknown to us.
+            let sql =
+                "SELECT coalesce((SELECT max(version) FROM claims), 1), billed_through FROM head";
+            let through = first(db, sql, (), |row| Ok(row.get::<i64>(0)?.max(row.get(1)?)))?;
+            let sql = "SELECT tenant, period, charged FROM renewal_charges ORDER BY tenant, period";
+            let renewals =
+                all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
+            let through = Serial(through.unwrap_or(0));
+            let statement =
+                Statement { through, in_flight, tenants, renewals, tombstones_last_until, ..last };
+            mark_billed(db, &statement)?;
+            Ok(Some(statement))
+        };
+        self.db.write(write).await
+    }
+
+    /// Whether the statement is from a later catalogue than this one.
+    pub async fn is_behind(&self, statement: &Statement) -> Result<bool> {
+        let through = statement.through;
+        self.db.read(move |db| is_behind(db, through)).await
+    }
+
+    /// Takes the totals from a statement, unless the catalogue has seen it or a later one. An older
+    /// catalogue has recorded nothing that the statement does not count.
+    pub async fn restore_usage(&self, statement: Statement) -> Result<()> {
+        let write = move |db: Db| {
+            if !is_behind(db, statement.through)? {
+                return Ok(());
+            }
+            for (tenant, usage) in &statement.tenants {
+                let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant)
+                           DO UPDATE SET spent = ?2, size_bytes = ?3, files = ?4";
+                run(db, sql, (tenant, usage.spent.0, usage.bytes, usage.versions))?;
+            }
+            for (tenant, period, charged) in &statement.renewals {
+                let sql = "INSERT INTO renewal_charges VALUES (?1, ?2, ?3, 0)
+                           ON CONFLICT (tenant, period) DO UPDATE SET charged = ?3";
+                run(db, sql, (tenant, period.0, charged.0))?;
+            }
+            serials::raise_to(db, statement.through)?;
+            mark_billed(db, &statement)
+        };
+        self.db.write(write).await
+    }
+
+    /// Gives back what was charged for renewals whose entries the network has lost, and says how much
+    /// that was. No entry of a period that begins after `ended` can have ended yet.
+    pub async fn refund_lost_renewals(&self, ended: Option<Window>) -> Result<Credits> {
+        let write = move |db: Db| {
+            if gaps::any(db)? {
+                return Ok(Credits::ZERO);
+            }
+            if let Some(ended) = ended {
+                run(db, "DELETE FROM renewal_charges WHERE period <= ?1", (ended.0,))?;
+            }
+            let sql =
+                "SELECT tenant, charged - recorded FROM renewal_charges WHERE charged > recorded";
+            let lost: Vec<(String, u64)> = all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?)))?;
+            for (tenant, charge) in &lost {
+                run(
+                    db,
+                    "UPDATE usage SET spent = spent - ?2 WHERE tenant = ?1",
+                    (tenant, *charge),
+                )?;
+            }
+            run(db, "UPDATE renewal_charges SET charged = recorded WHERE charged > recorded", ())?;
+            Ok(lost.into_iter().map(|(_, charge)| Credits(charge)).sum())
+        };
+        self.db.write(write).await
+    }
+}
+
+impl Usage {
+    fn from_row(row: &Row) -> Result<Self> {
+        Ok(Self { spent: Credits(row.get(0)?), bytes: row.get(1)?, versions: row.get(2)? })
+    }
+}
+
+pub(crate) fn usage(db: Db, tenant: &str) -> Result<Usage> {
+    let sql = "SELECT spent, size_bytes, files FROM usage WHERE tenant = ?1";
+    Ok(first(db, sql, (tenant,), Usage::from_row)?.unwrap_or_default())
+}
+
+/// Adds a newly recorded entry to its tenant's usage, unless a statement has counted it.
+pub(crate) fn charge(db: Db, tenant: &str, version: Serial, entry: &Metadata) -> Result<()> {
+    let sql = "INSERT INTO usage SELECT ?1, ?2, ?3, ?4, 0 FROM head
+               WHERE billed_through < ?5 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?5)
+               ON CONFLICT (tenant) DO UPDATE
+               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
+                   files = usage.files + ?4";
+    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
+    run(db, sql, (tenant, entry.charge.0, size_bytes, files, version.0))
+}
+
+/// Counts a newly recorded renewal in the period that begins with this window.
+pub(crate) fn count_renewal(
+    db: Db,
+    tenant: &str,
+    period: Window,
+    version: Serial,
+    entry: &Metadata,
+) -> Result<()> {
+    let sql = "INSERT INTO renewal_charges VALUES (?1, ?2, ?3, ?4) ON CONFLICT (tenant, period)
+               DO UPDATE SET charged = renewal_charges.charged + ?3,
+                   recorded = renewal_charges.recorded + ?4";
+    let charged = if would_charge(db, version, entry)? { entry.charge } else { Credits::ZERO };
+    run(db, sql, (tenant, period.0, charged.0, entry.charge.0))
+}
+
+/// Whether [`charge`] would add anything for this entry.
+pub(crate) fn would_charge(db: Db, version: Serial, entry: &Metadata) -> Result<bool> {
+    let sql = "SELECT 1 FROM head
+               WHERE billed_through < ?1 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?1)";
+    Ok(entry.charge > Credits::ZERO && exists(db, sql, (version.0,))?)
+}
+
+fn is_behind(db: Db, through: Serial) -> Result<bool> {
+    exists(db, "SELECT 1 FROM head WHERE billed_through < ?1", (through.0,))
+}
+
+fn mark_billed(db: Db, statement: &Statement) -> Result<()> {
+    run(db, "UPDATE head SET billed_through = ?1", (statement.through.0,))?;
+    run(db, "DELETE FROM unbilled", ())?;
+    let insert = |version: &Serial| run(db, "INSERT INTO unbilled VALUES (?1)", (version.0,));
+    statement.in_flight.iter().try_for_each(insert)
+}

@@ -1,0 +1,85 @@
+//! How much of the network the catalogue is known to hold in full.
+
+use std::collections::BTreeMap;
+
+use protocol::SectorId;
+use serde::{Deserialize, Serialize};
+
+use super::sql::{Db, all, decoded, encoded, run};
+use super::{Catalogue, Result, RunId, runs};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// It holds every sector before this one, except that of these…
+    pub next: SectorId,
+    /// …which were still open, it holds so many segments.
+    pub open: BTreeMap<SectorId, u32>,
+}
+
+/// What one gateway has learned since it read the bookmark. Others move it meanwhile.
+#[derive(Debug, Clone, Default)]
+pub struct Progress {
+    /// All our sectors from the bookmark's `next` up to this `next`.
+    pub listed: Vec<SectorId>,
+    pub next: SectorId,
+    /// How many segments of each of these are held, or `None` if it is all that there will be.
+    pub held: BTreeMap<SectorId, Option<u32>>,
+}
+
+impl Catalogue {
+    pub async fn bookmark(&self) -> Result<Bookmark> {
+        self.db.read(bookmark).await
+    }
+
+    /// The run that appends to each sector, among those that the bookmark has not passed.
+    pub async fn claimed_sectors(&self) -> Result<BTreeMap<SectorId, RunId>> {
+        Ok(self.db.read(claimed).await?.into_iter().collect())
+    }
+
+    pub async fn move_bookmark(&self, ours: RunId, progress: Progress) -> Result<()> {
+        let write = move |db: Db| {
+            runs::check_alive(db, ours)?;
+            let old = bookmark(db)?;
+            let new = old.after(&progress);
+            for (id, _) in claimed(db)?.into_iter().filter(|(id, _)| new.held_of(*id).is_none()) {
+                run(db, "DELETE FROM sectors WHERE id = ?1", (id.0,))?;
+            }
+            let sql = "INSERT INTO bookmark VALUES (0, ?1)
+                       ON CONFLICT (\"only\") DO UPDATE SET bookmark = ?1";
+            if new == old { Ok(()) } else { run(db, sql, (encoded(&new),)) }
+        };
+        self.db.write(write).await
+    }
+}
+
+impl Bookmark {
+    /// How many of a sector's segments are held, or `None` if it is all that there will be.
+    pub fn held_of(&self, id: SectorId) -> Option<u32> {
+        self.open.get(&id).copied().or((id >= self.next).then_some(0))
+    }
+
+    /// Nothing has been appended to an earlier sector since this was true.
+    pub fn floor(&self) -> SectorId {
+        self.open.keys().next().copied().unwrap_or(self.next)
+    }
+
+    fn after(&self, progress: &Progress) -> Self {
+        let unseen = progress.listed.iter().filter(|&&id| id >= self.next).map(|&id| (id, 0));
+        let advance = |(id, before): (SectorId, u32)| match progress.held.get(&id) {
+            Some(held) => held.map(|held| (id, held.max(before))),
+            None => Some((id, before)),
+        };
+        let open = self.open.clone().into_iter().chain(unseen).filter_map(advance).collect();
+        Self { next: self.next.max(progress.next), open }
+    }
+}
+
+fn bookmark(db: Db) -> Result<Bookmark> {
+    Ok(decoded(db, "SELECT bookmark FROM bookmark", ())?.unwrap_or_default())
+}
+
+fn claimed(db: Db) -> Result<Vec<(SectorId, RunId)>> {
+    all(db, "SELECT id, run FROM sectors", (), |row| {
+        Ok((SectorId(row.get(0)?), RunId(row.get(1)?)))
+    })
+}

@@ -1,0 +1,508 @@
+//! The writes in flight at all gateways: their order, their conditions, and the credit they hold.
+//!
+//! A write takes its serial once all its bytes are here and checked, so one that begins after
+//! another was acknowledged always has the greater serial. The greatest serial is the newest
+//! version, in whatever order the saves finish and whatever order a rebuild finds them in.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering;
+
+use metadata::PartId;
+use metadata::names::{Bucket, Name, Serial};
+use metadata::{Kind, Metadata, Tags};
+use protocol::{Checksum, Claim, Credits, SectorId};
+
+use super::settings::{self, SettingsChange};
+use super::sql::{Db, Row, all, exists, first, run};
+use super::{
+    Catalogue, CatalogueError, Result, RunId, advances, buckets, gaps, runs, serials, tags,
+    uploads, versions,
+};
+
+/// A write that wants its turn.
+#[derive(Clone)]
+pub struct Intent {
+    pub run: RunId,
+    pub name: Name,
+    /// Equal for a write and its retry.
+    pub fingerprint: Option<blake3::Hash>,
+    /// An earlier write with that fingerprint, which may be saved although nobody heard of it.
+    pub unheard: Option<Serial>,
+    /// The multipart upload that it completes or aborts.
+    pub upload: Option<Serial>,
+    /// The part that it saves.
+    pub part: Option<PartId>,
+    /// The version whose tags it replaces.
+    pub retags: Option<Serial>,
+    pub condition: Option<Condition>,
+    pub basis: Option<Basis>,
+    pub deletes_file: bool,
+    /// Its bucket must then exist.
+    pub adds_file: bool,
+    /// Its bucket must then be empty.
+    pub deletes_bucket: bool,
+    /// It makes its bucket with no settings, or leaves one that exists as it is.
+    pub makes_bucket: bool,
+    pub charge: Credits,
+    /// The price of the part that it saves, which only a completion is charged for.
+    pub advance: Credits,
+    /// All that the tenant was ever given.
+    pub credit: Credits,
+    /// None of its pieces will be in a sector before this.
+    pub floor: SectorId,
+}
+
+/// What the key's newest version must be for a write to go ahead.
+#[derive(Debug, Clone)]
+pub enum Condition {
+    Absent,
+    /// Absent, unless this write repeats the one that made it, and so has nothing left to do.
+    AbsentOrSame,
+    Present,
+    Etag(String),
+    /// Absent, or with any ETag but this.
+    NotEtag(String),
+    Version(Serial),
+    /// For a bucket's own entry: its settings are still those that were changed.
+    Settings(SettingsChange),
+}
+
+/// The version that a write read as its own key's newest, and from which it was made. If that has
+/// changed, the write would undo the change, so it must be made afresh.
+#[derive(Debug, Clone)]
+pub struct Basis {
+    pub version: Serial,
+    /// Its tags, if the write carries them over.
+    pub tags: Option<Tags>,
+}
+
+/// What a write is told, along with its serial.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    /// It must now be recorded or withdrawn.
+    Go,
+    /// It repeats the write whose serial this is, and which this run began.
+    Repeat(RunId),
+    /// It deletes what is not there, or saves a part that is saved already.
+    Needless,
+    /// It has a condition, and an earlier write to the key may still land.
+    Contended,
+    /// Whether its bucket exists, or is empty, depends on an earlier write that may still land.
+    BucketContended,
+    /// Its [`Basis`] has changed, or a write that is in flight may change it.
+    Outdated,
+    NoSuchBucket,
+    BucketNotEmpty,
+    NoSuchKey,
+    /// Its upload has been completed or aborted.
+    NoSuchUpload,
+    ConditionFailed,
+    /// It fails [`Condition::AbsentOrSame`].
+    WouldOverwrite,
+    TooLittleCredit,
+}
+
+/// A write that is still in flight.
+struct Flying {
+    version: Serial,
+    run: RunId,
+    fingerprint: Vec<u8>,
+}
+
+/// The key's newest version, and its etag if it is a file.
+type Newest = Option<(Serial, Option<String>)>;
+
+impl Catalogue {
+    pub async fn begin(&self, intent: Intent) -> Result<(Serial, Turn)> {
+        self.db.write(move |db| begin(db, &intent)).await
+    }
+
+    /// For a write that was not saved, and never will be.
+    pub async fn withdraw(&self, version: Serial) -> Result<()> {
+        self.db.write(move |db| remove(db, version)).await
+    }
+
+    /// For retired runs whose every saved write is recorded. The others never will be.
+    pub async fn forget_runs(&self, retired: Vec<RunId>) -> Result<()> {
+        let forget = move |db: Db, id: RunId| {
+            let sql = "SELECT version FROM intents WHERE run = ?1";
+            for version in all(db, sql, (id.0,), |row| row.get(0))? {
+                remove(db, Serial(version))?;
+            }
+            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
+        };
+        self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
+    }
+
+    pub async fn is_in_flight(&self, version: Serial) -> Result<bool> {
+        let sql = "SELECT 1 FROM intents WHERE version = ?1";
+        self.db.read(move |db| exists(db, sql, (version.0,))).await
+    }
+
+    pub async fn is_being_written(&self, name: &Name) -> Result<bool> {
+        let name = name.clone();
+        self.db.read(move |db| is_flying(db, &name)).await
+    }
+
+    /// Whether a bucket exists in its own right, and no write in flight could change that. The
+    /// order of the two looks lets no write pass unseen between them.
+    pub async fn is_sure_of_bucket(&self, bucket: &Bucket) -> Result<bool> {
+        let sql = "SELECT 1 FROM buckets WHERE tenant = ?1 AND name = ?2 AND deleted = 0";
+        let own = bucket.key("");
+        let read = move |db: Db| {
+            Ok(!is_flying(db, &own)? && exists(db, sql, (&own.bucket.tenant, &own.bucket.name))?)
+        };
+        self.db.read(read).await
+    }
+
+    /// The last write in flight to a key with this prefix, of those no later than `through`.
+    pub async fn last_write_under(
+        &self,
+        prefix: &Name,
+        through: Option<Serial>,
+    ) -> Result<Option<Serial>> {
+        let Name { bucket, key } = prefix.clone();
+        let sql = "SELECT version FROM intents
+                   WHERE tenant = ?1 AND bucket = ?2 AND key >= ?3 AND key < ?4 AND version <= ?5
+                   ORDER BY version DESC LIMIT 1";
+        // No key has that byte, since keys are UTF-8.
+        let end = [key.as_bytes(), &[0xff]].concat();
+        let through = through.map_or(i64::MAX, |serial| serial.0);
+        let read = move |db: Db| {
+            let range = (&bucket.tenant, &bucket.name, key.as_bytes(), end.as_slice(), through);
+            first(db, sql, range, |row| row.get(0).map(Serial))
+        };
+        self.db.read(read).await
+    }
+
+    pub async fn is_being_retagged(&self, name: &Name, file: Serial) -> Result<bool> {
+        let name = name.clone();
+        self.db.read(move |db| Ok(retagging(db, &name, file)?.is_some())).await
+    }
+
+    pub async fn still_holds(&self, name: &Name, basis: Basis) -> Result<bool> {
+        let name = name.clone();
+        // The second look shows a write that landed during the first.
+        let read = move |db: Db| {
+            let before = newest(db, &name)?;
+            Ok(basis.holds(db, &name, &before)? && newest(db, &name)? == before)
+        };
+        self.db.read(read).await
+    }
+
+    pub async fn floors(&self) -> Result<WriteFloors> {
+        let floor = |row: &Row| Ok((row.get(0)?, SectorId(row.get(1)?)));
+        let read = move |db: Db| all(db, "SELECT version, floor FROM intents", (), floor);
+        Ok(WriteFloors(self.db.read(read).await?.into_iter().collect()))
+    }
+
+    /// While `doubting`, no answer is given that a write in flight could change.
+    pub fn set_doubting(&self, doubting: bool) {
+        self.doubting.store(doubting, Ordering::Release);
+    }
+
+    pub fn is_doubting(&self) -> bool {
+        self.doubting.load(Ordering::Acquire)
+    }
+
+    /// Fails if a key is in doubt, or with no key, if any in the bucket is.
+    pub(crate) async fn check_settled(&self, bucket: &Bucket, key: Option<&str>) -> Result<()> {
+        if !self.is_doubting() {
+            return Ok(());
+        }
+        let (bucket, key) = (bucket.clone(), key.map(str::to_owned));
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 LIMIT 1";
+        let read = move |db: Db| match key {
+            Some(key) => Ok(flying(db, &bucket.key(key))?.is_some()),
+            None => exists(db, sql, (&bucket.tenant, &bucket.name)),
+        };
+        (!self.db.read(read).await?).then_some(()).ok_or(CatalogueError::InDoubt)
+    }
+}
+
+/// The floor of each write in flight, by its version.
+pub struct WriteFloors(HashMap<u64, SectorId>);
+
+impl WriteFloors {
+    pub fn lowest(&self) -> Option<SectorId> {
+        self.0.values().min().copied()
+    }
+
+    pub fn of(&self, claim: &Claim) -> Option<SectorId> {
+        self.0.get(&claim.entry.label.version).copied()
+    }
+}
+
+pub(crate) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
+    runs::check_alive(db, intent.run)?;
+    let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
+    if let Some(upload) = intent.upload
+        && let Some(outcome) = check_upload(db, intent, upload)?
+    {
+        return Ok(outcome);
+    }
+    if let Some(part) = intent.part {
+        if !uploads::is_open(db, part.upload)? {
+            return Ok((serials::next(db)?, Turn::NoSuchUpload));
+        } else if let Some(version) = uploads::saved_as(db, part)? {
+            return Ok((version, Turn::Needless));
+        }
+    }
+    let flying = match intent.retags {
+        Some(file) => retagging(db, &intent.name, file)?,
+        None => flying(db, &intent.name)?,
+    };
+    let newest = newest(db, &intent.name)?;
+    // The same change may have named its version, and so not have waited for a copy in flight.
+    if let (Some(_), Some(basis)) = (intent.retags, &intent.basis)
+        && !basis.holds(db, &intent.name, &newest)?
+    {
+        return Ok((serials::next(db)?, Turn::Outdated));
+    }
+    if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
+        return Ok((version, Turn::Repeat(run)));
+    }
+    let version = serials::next(db)?;
+    if let Some(refusal) = check_bucket(db, intent)? {
+        return Ok((version, refusal));
+    }
+    if let Some(basis) = &intent.basis
+        && !basis.holds(db, &intent.name, &newest)?
+    {
+        return Ok((version, Turn::Outdated));
+    }
+    let turn = match intent.condition {
+        Some(Condition::Settings(change)) if flying.is_none() => {
+            settings::judge(db, &intent.name.bucket, change)?
+        }
+        _ => intent.judge(flying.is_some(), newest),
+    };
+    if turn != Turn::Go {
+        return Ok((version, turn));
+    }
+    if let Some(part) = intent.part {
+        // A completion that is in flight has set the whole file's price aside.
+        let is_covered = uploads::is_being_completed(db, part.upload)?;
+        if !is_covered && advances::outstanding(db, tenant)? + intent.advance > intent.credit {
+            return Ok((version, Turn::TooLittleCredit));
+        }
+        advances::add(db, tenant, intent.advance)?;
+    }
+    if intent.charge > Credits::ZERO {
+        if !can_pay(db, tenant, intent.charge, intent.credit)? {
+            return Ok((version, Turn::TooLittleCredit));
+        }
+        let sql = "INSERT INTO usage VALUES (?1, 0, 0, 0, ?2)
+                   ON CONFLICT (tenant) DO UPDATE SET reserved = usage.reserved + ?2";
+        run(db, sql, (tenant, intent.charge.0))?;
+    }
+    let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
+    let [upload, retags] = [intent.upload, intent.retags].map(|it| it.unwrap_or_default().0);
+    let (key, print) = (key.as_bytes(), intent.print());
+    let row = (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags);
+    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)", row)?;
+    Ok((version, Turn::Go))
+}
+
+/// An upload is completed at most once, so a retry is matched by its upload, whatever else has been
+/// written to the key since. Returns `None` if the upload is open and nobody is ending it.
+fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Serial, Turn)>> {
+    let sql = "SELECT version, run, fingerprint FROM intents WHERE upload = ?1";
+    let refusal = match first(db, sql, (upload.0,), Flying::from_row)? {
+        Some(earlier) if earlier.fingerprint == intent.print() => {
+            return Ok(Some((earlier.version, Turn::Repeat(earlier.run))));
+        }
+        Some(_) => Turn::Contended,
+        None if uploads::is_open(db, upload)? => return Ok(None),
+        None => Turn::NoSuchUpload,
+    };
+    Ok(Some((serials::next(db)?, refusal)))
+}
+
+/// A bucket's deletion and a file's saving exclude each other, so at most one of them succeeds.
+///
+/// Making a bucket leaves its settings alone, so it must not overtake the deletion that resets
+/// them, or a making that sets them. Files would be saved under the wrong settings in between.
+fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
+    if !intent.adds_file && !intent.deletes_bucket && !intent.makes_bucket {
+        return Ok(None);
+    }
+    let Bucket { tenant, name } = &intent.name.bucket;
+    let sql = "SELECT id, version FROM live_buckets WHERE tenant = ?1 AND name = ?2";
+    let found = first(db, sql, (tenant, name), |row| Ok((row.get::<i64>(0)?, row.get::<i64>(1)?)))?;
+    let (id, made) = match found {
+        Some(found) => found,
+        None if intent.makes_bucket => {
+            return Ok(is_flying(db, &intent.name)?.then_some(Turn::BucketContended));
+        }
+        None => return Ok(Some(Turn::NoSuchBucket)),
+    };
+    let is_contended = if !intent.deletes_bucket {
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key = ?3
+                   AND version > ?4 AND fingerprint = ?5";
+        let deletion = fingerprint(&Kind::Deletion, Vec::new());
+        exists(db, sql, (tenant, name, &b""[..], made, deletion.as_slice()))?
+    } else if exists(db, "SELECT 1 FROM objects WHERE bucket = ?1 LIMIT 1", (id,))? {
+        return Ok(Some(Turn::BucketNotEmpty));
+    } else {
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key > ?3 LIMIT 1";
+        exists(db, sql, (tenant, name, &b""[..]))?
+    };
+    Ok(is_contended.then_some(Turn::BucketContended))
+}
+
+impl Basis {
+    fn holds(&self, db: Db, name: &Name, newest: &Newest) -> Result<bool> {
+        let sql = "SELECT 1 FROM intents
+                   WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND retags = 0 LIMIT 1";
+        let key = (&name.bucket.tenant, &name.bucket.name, name.key.as_bytes());
+        if newest.as_ref().map(|(id, _)| *id) != Some(self.version) || exists(db, sql, key)? {
+            return Ok(false);
+        }
+        let Some(carried) = &self.tags else { return Ok(true) };
+        let now = versions::tagged_claim(db, self.version)?;
+        let file = now.as_ref().and_then(|(_, metadata)| metadata.kind.file());
+        Ok(file.is_some_and(|file| file.tags == *carried)
+            && retagging(db, name, self.version)?.is_none())
+    }
+}
+
+impl Flying {
+    fn from_row(row: &Row) -> Result<Self> {
+        Ok(Self { version: Serial(row.get(0)?), run: RunId(row.get(1)?), fingerprint: row.get(2)? })
+    }
+}
+
+impl Intent {
+    /// For a write of the gateway's own, which has no condition and which no retry joins.
+    pub fn bare(run: RunId, name: Name, credit: Credits, floor: SectorId) -> Self {
+        let (fingerprint, unheard, upload, retags, condition, deletes_file, charge) =
+            Default::default();
+        Self {
+            run,
+            name,
+            fingerprint,
+            unheard,
+            upload,
+            part: None,
+            retags,
+            condition,
+            basis: None,
+            deletes_file,
+            adds_file: false,
+            deletes_bucket: false,
+            makes_bucket: false,
+            charge,
+            advance: Credits::ZERO,
+            credit,
+            floor,
+        }
+    }
+
+    fn print(&self) -> &[u8] {
+        self.fingerprint.as_ref().map_or(&[], |hash| hash.as_slice())
+    }
+
+    /// Only the newest write can be joined. An older one would hide the retry behind the newer.
+    fn repeats(
+        &self,
+        db: Db,
+        flying: Option<&Flying>,
+        newest: &Newest,
+    ) -> Result<Option<(Serial, RunId)>> {
+        let Some(fingerprint) = self.fingerprint else { return Ok(None) };
+        let newest = match self.retags {
+            Some(file) => tags::newest_entry(db, file)?,
+            None => newest.as_ref().map(|(version, _)| *version),
+        };
+        if let Some(last) = flying.filter(|flying| Some(flying.version) > newest) {
+            return Ok((last.fingerprint == self.print()).then_some((last.version, last.run)));
+        }
+        let Some(newest) = newest else { return Ok(None) };
+        // Any other write that has been answered makes a new version when it is sent again.
+        let is_idempotent = match self.retags {
+            Some(_) => !gaps::any(db)?,
+            None => matches!(self.condition, Some(Condition::AbsentOrSame)),
+        };
+        // A file whose tags have changed is no longer what this write would make.
+        let is_repeat = (self.unheard == Some(newest) && tags::newest_entry(db, newest)?.is_none())
+            || (is_idempotent && recorded_fingerprint(db, newest)? == Some(fingerprint));
+        Ok(is_repeat.then_some((newest, self.run)))
+    }
+
+    fn judge(&self, contended: bool, newest: Newest) -> Turn {
+        let present = newest.and_then(|(version, etag)| Some((version, etag?)));
+        match (&self.condition, present) {
+            (Some(_), _) if contended => Turn::Contended,
+            (_, None) if self.deletes_file && !contended => Turn::Needless,
+            (None, _) | (Some(Condition::Absent | Condition::NotEtag(_)), None) => Turn::Go,
+            (Some(Condition::AbsentOrSame), None) => Turn::Go,
+            (Some(Condition::AbsentOrSame), Some(_)) => Turn::WouldOverwrite,
+            (Some(_), None) => Turn::NoSuchKey,
+            (Some(Condition::Present), Some(_)) => Turn::Go,
+            (Some(Condition::Etag(wanted)), Some((_, etag))) if *wanted == etag => Turn::Go,
+            (Some(Condition::NotEtag(unwanted)), Some((_, etag))) if *unwanted != etag => Turn::Go,
+            (Some(Condition::Version(wanted)), Some((id, _))) if *wanted == id => Turn::Go,
+            (Some(_), Some(_)) => Turn::ConditionFailed,
+        }
+    }
+}
+
+/// What a write and its retry have in common: their metadata, and the checksum of each part.
+pub fn fingerprint(kind: &Kind, parts: Vec<Checksum>) -> blake3::Hash {
+    blake3::hash(&codec::encode(&(kind, parts)))
+}
+
+/// That of the write which saved an entry.
+pub fn fingerprint_of(Claim { entry, .. }: &Claim) -> Result<blake3::Hash> {
+    let parts = entry.parts().iter().map(|part| part.checksum).collect();
+    Ok(fingerprint(&Metadata::of(&entry.label)?.kind, parts))
+}
+
+fn recorded_fingerprint(db: Db, version: Serial) -> Result<Option<blake3::Hash>> {
+    versions::claim(db, version)?.as_ref().map(fingerprint_of).transpose()
+}
+
+pub(crate) fn is_flying(db: Db, name: &Name) -> Result<bool> {
+    Ok(flying(db, name)?.is_some())
+}
+
+/// The key's last write that is still in flight.
+fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
+    let sql = "SELECT version, run, fingerprint FROM intents
+               WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 ORDER BY version DESC LIMIT 1";
+    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes()), Flying::from_row)
+}
+
+/// The last write in flight that replaces this version's tags.
+fn retagging(db: Db, Name { bucket, key }: &Name, file: Serial) -> Result<Option<Flying>> {
+    let sql = "SELECT version, run, fingerprint FROM intents
+               WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND retags = ?4
+               ORDER BY version DESC LIMIT 1";
+    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes(), file.0), Flying::from_row)
+}
+
+fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {
+    versions::newest(db, (buckets::id(db, bucket)?, key.as_bytes()))
+}
+
+pub(crate) fn can_pay(db: Db, tenant: &str, charge: Credits, credit: Credits) -> Result<bool> {
+    Ok(charge <= spendable(db, tenant, credit)?)
+}
+
+/// What a tenant who was given `credit` has neither spent nor set aside.
+pub(crate) fn spendable(db: Db, tenant: &str, credit: Credits) -> Result<Credits> {
+    let sql = "SELECT spent + reserved FROM usage WHERE tenant = ?1";
+    let taken = first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0);
+    Ok(Credits(credit.0.saturating_sub(taken)))
+}
+
+/// Ends an intent, if it is still there, and frees its credit.
+pub(crate) fn remove(db: Db, version: Serial) -> Result<()> {
+    let sql = "SELECT tenant, charge FROM intents WHERE version = ?1";
+    let held: Option<(String, i64)> =
+        first(db, sql, (version.0,), |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let Some((tenant, charge)) = held else { return Ok(()) };
+    run(db, "DELETE FROM intents WHERE version = ?1", (version.0,))?;
+    run(db, "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1", (&tenant, charge))
+}

@@ -1,0 +1,97 @@
+//! The schema, and the one migration: from that of b1aef5fb, the previous release.
+//!
+//! Opening a catalogue never migrates it. A gateway that will write asks for that once the ledger
+//! has answered, so an upgrade that is abandoned before then leaves the catalogue as it was. The
+//! migration only removes things, so a read-only gateway serves either schema.
+
+use protocol::Tick;
+
+use super::serials::TICKS_PER_RESTORE;
+use super::sql::{Db, exists};
+use super::{Catalogue, CatalogueError, Result};
+
+pub(crate) const SCHEMA: &str = include_str!("schema.sql");
+pub(crate) const VERSION: i64 = 25;
+const UPGRADE: &str = include_str!("upgrade.sql");
+const PREVIOUS_VERSION: i64 = 24;
+
+const HOW_TO_REBUILD: &str = "stop its gateways, and move catalogue.sqlite* away or give \
+                              PostgreSQL an empty database. It is then rebuilt from the network";
+/// Whether b1aef5fb had yet to make good the first `?1` restores of the ledger. While it searched
+/// the nodes, it had a gap with the last id before a multiple of `?2`.
+const RESTORE_IS_UNFINISHED: &str = "
+    SELECT 1 FROM head
+    WHERE history < ?1 OR bookmark_history < ?1 OR unchecked_from > 0
+        OR EXISTS (SELECT 1 FROM lost_entries) OR EXISTS (SELECT 1 FROM undone_entries)
+        OR EXISTS (SELECT 1 FROM gaps WHERE (sector + 1) % ?2 = 0)";
+/// What no rebuild could find again: the owner, its lease, and the unfinished uploads.
+const KEPT_BY_A_REBUILD: [&str; 4] = ["head", "buckets", "uploads", "parts"];
+const RESET_FOR_A_REBUILD: &str = "
+    UPDATE head SET billed_through = 0;
+    DELETE FROM buckets WHERE id NOT IN (SELECT bucket FROM uploads);
+    UPDATE buckets SET version = 0, deleted = 0, ends = 0;
+    UPDATE uploads SET size_bytes = total_bytes";
+
+impl Catalogue {
+    /// Whether [`Catalogue::migrate`] must come before any write.
+    pub async fn needs_migration(&self) -> Result<bool> {
+        Ok(self.db.read(|db| db.schema_version()).await? != VERSION)
+    }
+
+    /// Migrates a catalogue of b1aef5fb in one transaction, given the ledger's time.
+    pub async fn migrate(&self, now: Tick) -> Result<()> {
+        self.db.write(move |db| migrate(db, now)).await
+    }
+}
+
+fn migrate(db: Db, now: Tick) -> Result<()> {
+    if db.schema_version()? != PREVIOUS_VERSION {
+        return Ok(());
+    }
+    if exists(db, RESTORE_IS_UNFINISHED, (now.0 / TICKS_PER_RESTORE, TICKS_PER_RESTORE))? {
+        return Err(CatalogueError::Refused(format!(
+            "it has not finished saving again what a restore of the ledger under b1aef5fb had lost. \
+             Run b1aef5fb on it until its job `restore` has nothing left to do, or put back a copy \
+             from after that. To go on with only what the ledger has, {HOW_TO_REBUILD}"
+        )));
+    }
+    // Such a build could have left it torn, or ignorant of a file's second copy, with no trace.
+    let must_rebuild = db.predates_b1aef5fb()?;
+    db.change_schema(UPGRADE, VERSION)?;
+    if must_rebuild {
+        tracing::warn!("a build before b1aef5fb wrote this catalogue, so it is rebuilt once");
+        let derived = tables(SCHEMA).map(|(table, _)| table);
+        db.empty(&Vec::from_iter(derived.filter(|table| !KEPT_BY_A_REBUILD.contains(table))))?;
+        db.batch(RESET_FOR_A_REBUILD)?;
+    }
+    Ok(())
+}
+
+/// Fails unless this release can open a schema of this version.
+pub(crate) fn check_version(version: i64) -> Result<()> {
+    match version {
+        ..PREVIOUS_VERSION => Err(too_old()),
+        PREVIOUS_VERSION..=VERSION => Ok(()),
+        _ => Err(CatalogueError::Refused(format!(
+            "a later release wrote it. Run that release, or else {HOW_TO_REBUILD}"
+        ))),
+    }
+}
+
+/// For a catalogue with an older schema, or whose rows were never counted.
+pub(crate) fn too_old() -> CatalogueError {
+    CatalogueError::Refused(format!(
+        "it is from a build before b1aef5fb, and nothing shows that it is whole. To replace it, \
+         {HOW_TO_REBUILD}"
+    ))
+}
+
+/// Each table that a schema makes, and its first column, with which its key begins. It leaves out
+/// `tally`, which is not part of the catalogue's contents.
+pub(crate) fn tables(schema: &str) -> impl Iterator<Item = (&str, &str)> {
+    let names = schema.split("CREATE TABLE ").skip(1).filter_map(|it| {
+        let (table, columns) = it.split_once(" (")?;
+        Some((table, columns.split_whitespace().next()?))
+    });
+    names.filter(|(table, _)| *table != "tally")
+}

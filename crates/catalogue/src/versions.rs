@@ -1,0 +1,201 @@
+//! Finding a version, and its receipt.
+
+use std::collections::BTreeSet;
+
+use metadata::names::{Name, Serial};
+use metadata::{File, Kind, Metadata};
+use protocol::{
+    CertificateId, Certified, Claim, Contents, DeletionId, Receipt, Saved, SectorId, Window,
+};
+
+use super::sql::{Db, Row, all, decoded, exists, first};
+use super::{Catalogue, CatalogueError, Result, buckets};
+
+/// A bucket's short name, and a key in it.
+pub(crate) type Key<'a> = (i64, &'a [u8]);
+
+/// A version's claim, and that of the newest entry with its tags, if it has one.
+pub(crate) const CLAIM_AND_TAGS: &str = "
+    SELECT claim FROM claims
+    WHERE version IN (?1, (SELECT max(version) FROM tag_entries WHERE file = ?1))";
+
+/// One version of a key: a file or a deletion.
+#[derive(Debug, Clone)]
+pub struct Version {
+    pub id: Serial,
+    /// A file's tags are those that it has now, which may not be those in its claim.
+    pub metadata: Metadata,
+    pub claim: Claim,
+    /// See [`Term`].
+    pub ends: Window,
+}
+
+/// The window until which a version is known to last. Anyone may have renewed it since.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Term {
+    pub version: Serial,
+    pub ends: Window,
+}
+
+impl Catalogue {
+    /// One version of a key, or else its newest.
+    pub async fn version(&self, name: &Name, id: Option<Serial>) -> Result<Option<Version>> {
+        self.check_settled(&name.bucket, Some(&name.key)).await?;
+        let name = name.clone();
+        let ages = id.map_or((i64::MIN, 0), |id| (-id.0, -id.0));
+        let read =
+            move |db: Db| history(db, &name, ages, 1)?.pop().map_or(Ok(None), |it| load(db, it));
+        self.db.read(read).await
+    }
+
+    /// When each of the key's last few files before this one was written. Concurrent writes
+    /// take their times in any order.
+    pub async fn times_before(&self, name: &Name, id: Serial) -> Result<Vec<i64>> {
+        let sql = "SELECT modified_ms FROM versions
+                   WHERE bucket = ?1 AND key = ?2 AND age > ?3 AND etag IS NOT NULL
+                   ORDER BY age LIMIT 256";
+        let name = name.clone();
+        let read = move |db: Db| {
+            let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), -id.0);
+            all(db, sql, params, |row| row.get(0))
+        };
+        self.db.read(read).await
+    }
+
+    /// The ids that clients sent with a key's latest deletions.
+    pub async fn deletion_ids(&self, name: &Name) -> Result<Vec<DeletionId>> {
+        let sql = "SELECT -age FROM versions
+                   WHERE bucket = ?1 AND key = ?2 AND etag IS NULL ORDER BY age LIMIT 256";
+        let name = name.clone();
+        let read = move |db: Db| {
+            let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
+            let mut ids = Vec::new();
+            for version in all(db, sql, key, |row| row.get(0).map(Serial))? {
+                let kept = claim(db, version)?.and_then(|claim| claim.entry.label.sha256);
+                ids.extend(kept.map(|id| DeletionId(id.0)));
+            }
+            Ok(ids)
+        };
+        self.db.read(read).await
+    }
+
+    /// The claim of a version of anything, unless its term is over.
+    pub async fn claim(&self, id: Serial) -> Result<Option<Claim>> {
+        self.db.read(move |db| claim(db, id)).await
+    }
+
+    /// When a version of anything was written, if it was.
+    pub async fn modified_ms(&self, id: Serial) -> Result<Option<i64>> {
+        let claim = self.claim(id).await?;
+        claim.map(|claim| Ok(Metadata::of(&claim.entry.label)?.modified_ms)).transpose()
+    }
+
+    /// The version that completed a multipart upload to this name.
+    pub async fn completion(&self, name: &Name, upload: Serial) -> Result<Option<Version>> {
+        let sql = "SELECT version FROM completions WHERE upload = ?1";
+        let read = move |db: Db| first(db, sql, (upload.0,), |row| row.get(0).map(Serial));
+        match self.db.read(read).await? {
+            Some(id) => self.version(name, Some(id)).await,
+            None => Ok(None),
+        }
+    }
+
+    /// Puts a claim's certificates back.
+    pub async fn receipt(&self, claim: Claim) -> Result<Receipt> {
+        let receipt = self.receipt_unless_ended(claim).await?;
+        receipt.ok_or_else(|| CatalogueError::new("a certificate is missing"))
+    }
+
+    /// `None` if a certificate has been forgotten, because its sector has ended.
+    pub async fn receipt_unless_ended(&self, claim: Claim) -> Result<Option<Receipt>> {
+        let read = move |db: Db| {
+            let certificates =
+                claim.certificates().into_iter().map(|id| certificate(db, &claim, id));
+            let certificates: Option<_> = certificates.collect::<Result<_>>()?;
+            Ok(certificates.map(|certificates| Receipt { certificates, claim }))
+        };
+        self.db.read(read).await
+    }
+}
+
+impl Version {
+    pub fn file(&self) -> Option<&File> {
+        self.metadata.kind.file()
+    }
+
+    pub fn term(&self) -> Term {
+        Term { version: self.id, ends: self.ends }
+    }
+}
+
+/// The certificate of this name that a claim rests on. After a restore there may be several.
+fn certificate(db: Db, claim: &Claim, id: CertificateId) -> Result<Option<Certified<Saved>>> {
+    let name = (id.sector.0, id.number);
+    let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND number = ?2";
+    let Some(first) = decoded::<Certified<Saved>>(db, sql, name)? else { return Ok(None) };
+    if let Contents::Batch(_) = first.statement.contents {
+        return Ok(Some(first));
+    }
+    let sql = "SELECT certificate FROM rival_certificates WHERE sector = ?1 AND number = ?2";
+    let rivals: Vec<Certified<Saved>> = all(db, sql, name, |row| row.decode(0))?;
+    let is_under = |rival: &Certified<Saved>| {
+        let pieces = claim.placed_pieces().map(|piece| (&piece.proof.place, piece.batch));
+        let mut places = pieces.chain([(&claim.record.place, claim.record.batch)]);
+        places.any(|(place, hash)| place.is_under(&rival.statement, hash))
+    };
+    Ok(Some(rivals.into_iter().find(is_under).unwrap_or(first)))
+}
+
+/// A key's newest version, and its etag if it is a file.
+pub(crate) fn newest(db: Db, key: Key) -> Result<Option<(Serial, Option<String>)>> {
+    let sql = "SELECT -age, etag FROM versions WHERE bucket = ?1 AND key = ?2 ORDER BY age LIMIT 1";
+    first(db, sql, key, |row| Ok((Serial(row.get(0)?), row.get(1)?)))
+}
+
+/// Whether a key has a version before this one that is not a deletion.
+pub(crate) fn hides_any(db: Db, (bucket, key): Key, version: Serial) -> Result<bool> {
+    let sql = "SELECT 1 FROM versions
+               WHERE bucket = ?1 AND key = ?2 AND age > ?3 AND etag IS NOT NULL
+               ORDER BY age LIMIT 1";
+    exists(db, sql, (bucket, key, -version.0))
+}
+
+/// A key's versions between two ages, newest first.
+pub(crate) fn history(db: Db, name: &Name, ages: (i64, i64), limit: i64) -> Result<Vec<Term>> {
+    let sql = "SELECT -age, ends FROM versions
+               WHERE bucket = ?1 AND key = ?2 AND age BETWEEN ?3 AND ?4 ORDER BY age LIMIT ?5";
+    let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), ages.0, ages.1, limit);
+    all(db, sql, params, term)
+}
+
+pub(crate) fn term(row: &Row) -> Result<Term> {
+    Ok(Term { version: Serial(row.get(0)?), ends: row.get(1)? })
+}
+
+/// `None` if it has just been forgotten, at the end of its term.
+pub(crate) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Version>> {
+    Ok(tagged_claim(db, id)?.map(|(claim, metadata)| Version { id, metadata, claim, ends }))
+}
+
+pub(crate) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {
+    decoded(db, "SELECT claim FROM claims WHERE version = ?1", (id.0,))
+}
+
+pub(crate) fn sectors(claim: &Claim) -> BTreeSet<SectorId> {
+    claim.certificates().into_iter().map(|id| id.sector).collect()
+}
+
+/// A version's claim, and its metadata with the tags that it has now.
+pub(crate) fn tagged_claim(db: Db, id: Serial) -> Result<Option<(Claim, Metadata)>> {
+    let mut claims = all(db, CLAIM_AND_TAGS, (id.0,), |row| row.decode::<Claim>(0))?;
+    let own = claims.iter().position(|claim| claim.entry.label.version == id.0.cast_unsigned());
+    let Some(claim) = own.map(|index| claims.swap_remove(index)) else { return Ok(None) };
+    let mut metadata = Metadata::of(&claim.entry.label)?;
+    if let (Kind::File(file), Some(newer)) = (&mut metadata.kind, claims.pop()) {
+        let Kind::Tags { tags, .. } = Metadata::of(&newer.entry.label)?.kind else {
+            return Err(CatalogueError::new("a tag entry has no tags"));
+        };
+        file.tags = tags;
+    }
+    Ok(Some((claim, metadata)))
+}

@@ -1,0 +1,95 @@
+//! Proof that a catalogue is as its gateway left it, kept where no disk's history can reach.
+//!
+//! A disk that was rolled back looks exactly like one that was not. But the machine's memory outlives
+//! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
+//! notes there its lease, its run once that is level, and each version as it is recorded. A
+//! catalogue that has all three has everything before them. A later run also notes the lease that it
+//! asks for, since it may stop before the ledger has answered. Leeway that was renounced is noted too.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use metadata::names::Serial;
+use protocol::{LeaseId, Tick};
+use rustix::fs::OFlags;
+
+use super::sql::{Db, exists};
+use super::{Catalogue, Result, RunId};
+
+const MEMORY: &str = "/dev/shm";
+const LEASE_AT: u64 = 0;
+const RUN_AT: u64 = 8;
+const VERSION_AT: u64 = 16;
+const LEEWAY_FLOOR_AT: u64 = 24;
+const NEXT_LEASE_AT: u64 = 32;
+
+pub struct Witness(File);
+
+impl Witness {
+    /// `None` if this machine has no such place that is ours alone.
+    pub fn of(owner: &str) -> Option<Self> {
+        let name = format!("lanternvault-{}", blake3::hash(owner.as_bytes()));
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+        let file = options.open(Path::new(MEMORY).join(name)).ok()?;
+        let is_ours = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
+        is_ours.then_some(Self(file))
+    }
+
+    /// The lease that a run has asked for since the last was level, if any has.
+    pub fn next_lease(&self) -> Option<LeaseId> {
+        self.word(NEXT_LEASE_AT).map(LeaseId)
+    }
+
+    /// The lease to ask for, and the one that it follows. They stay the same until a run is level.
+    pub fn leases_to_take(&self) -> Result<[LeaseId; 2]> {
+        let held = self.word(LEASE_AT).ok_or_else(|| io::Error::other("its witness is empty"))?;
+        let next = self.next_lease().unwrap_or_else(|| LeaseId(rand::random()));
+        self.0.write_all_at(&next.0.to_le_bytes(), NEXT_LEASE_AT)?;
+        Ok([next, LeaseId(held)])
+    }
+
+    pub(crate) fn saw(&self, version: Serial) -> io::Result<()> {
+        self.0.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
+    }
+
+    pub(crate) fn saw_leeway_floor(&self, floor: Tick) -> io::Result<()> {
+        let highest = floor.0.max(self.word(LEEWAY_FLOOR_AT).unwrap_or_default());
+        self.0.write_all_at(&highest.to_le_bytes(), LEEWAY_FLOOR_AT)
+    }
+
+    fn word(&self, at: u64) -> Option<u64> {
+        let mut bytes = [0; 8];
+        self.0.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
+    }
+}
+
+impl Catalogue {
+    /// From now on, versions are witnessed. The catalogue must be level, under this lease.
+    pub fn call_witness(&self, witness: Witness, run: RunId, lease: LeaseId) {
+        let begun = witness.0.set_len(0).and_then(|()| {
+            witness.saw(Serial(0))?;
+            witness.0.write_all_at(&run.0.to_le_bytes(), RUN_AT)?;
+            witness.0.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
+        });
+        if begun.is_ok() {
+            _ = self.witness.set(witness);
+        }
+    }
+
+    /// The lease under which the catalogue has every acknowledged write, if the witness shows one.
+    pub async fn witnessed_lease(&self, witness: &Witness) -> Result<Option<LeaseId>> {
+        let [latest, before] = self.leases().await?;
+        let lease = if witness.next_lease() == Some(latest) { before } else { latest };
+        let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
+        let Some((run, version)) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
+        let marks = (run, version, witness.word(LEEWAY_FLOOR_AT).unwrap_or_default());
+        let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1
+                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))
+                   AND EXISTS (SELECT 1 FROM head WHERE leeway_floor >= ?3)";
+        Ok(self.db.read(move |db: Db| exists(db, sql, marks)).await?.then_some(lease))
+    }
+}

@@ -1,0 +1,11 @@
+//! What a gateway saves with each entry, and the names that all its layers use. It does no I/O.
+#![expect(missing_docs, reason = "it is a layer of the gateway, and names say what most items are")]
+
+pub mod checksum;
+mod entry;
+pub mod names;
+pub mod schedule;
+pub mod settings;
+
+pub use self::entry::*;
+pub use self::names::{PartId, Tags};

@@ -1,0 +1,179 @@
+//! What files cost. The catalogue sets the price aside while a write is in flight.
+
+mod reserve;
+
+use std::sync::Arc;
+
+use archive::Draft;
+use catalogue::{Catalogue, Usage};
+use client::Network;
+use metadata::names::{Bucket, Name};
+use metadata::schedule::Schedule;
+use metadata::{Kind, PartId, Rent};
+use proof::CHUNK_BYTES;
+use protocol::{Credits, Outlook, Profile, Quote, TenantId, Window};
+use tenants::{Authority, Roster};
+
+use self::reserve::Reserves;
+use crate::context::{Handles, Options};
+use crate::failure::Failure;
+use crate::leadership::Leadership;
+use crate::reads::Reads;
+use crate::statements::StatementFile;
+
+/// Prices, and the tenants' credit.
+pub struct Accounts {
+    network: Network,
+    catalogue: Arc<Catalogue>,
+    roster: Arc<Roster>,
+    profile: Profile,
+    schedule: Schedule,
+    statements: StatementFile,
+    leadership: Arc<Leadership>,
+    reads: Arc<Reads>,
+    least_billed_bytes: u64,
+    reserves: Reserves,
+}
+
+impl Accounts {
+    pub(crate) fn build(
+        handles: &Handles,
+        leadership: &Arc<Leadership>,
+        reads: &Arc<Reads>,
+        options: &Options,
+    ) -> Self {
+        Self {
+            network: handles.network.clone(),
+            catalogue: handles.catalogue.clone(),
+            roster: handles.roster.clone(),
+            profile: handles.profile.clone(),
+            schedule: handles.schedule,
+            statements: handles.statements.clone(),
+            leadership: leadership.clone(),
+            reads: reads.clone(),
+            least_billed_bytes: options.least_billed_bytes,
+            reserves: Reserves::default(),
+        }
+    }
+
+    /// The price of a file for the term: its bytes' share of a segment, and a chunk for its entry.
+    pub(crate) fn file_price(&self, size_bytes: u64) -> Credits {
+        self.price_of_bytes(size_bytes.saturating_add(CHUNK_BYTES as u64))
+    }
+
+    /// An entry that takes more than its chunk pays for the rest. One that shares `reused` pieces
+    /// must name them all, and pays for that in place of their bytes.
+    pub(crate) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
+        let (new_bytes, naming_bytes) = match (kind, reused) {
+            // A renewal sets its own charge, and a part is paid for by its completion.
+            (Kind::Deletion | Kind::Renewal(_) | Kind::Part(_), _) => return Credits::ZERO,
+            (Kind::Bucket | Kind::Settings(_) | Kind::Abort(_), _) => {
+                return self.price_of_bytes(0);
+            }
+            (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
+            (Kind::Tags { .. }, _) => (0, 0),
+            (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),
+            (Kind::File(file), None) => (file.size_bytes, 0),
+        };
+        let label = codec::encode(&(&name.bucket.tenant, &name.bucket.name, &name.key, kind));
+        let excess_bytes = (label.len() + naming_bytes).saturating_sub(CHUNK_BYTES);
+        self.file_price(new_bytes.saturating_add(excess_bytes as u64))
+    }
+
+    /// A part's share of its file's price, rounded down.
+    pub(crate) fn part_price(&self, part: &PartId) -> Credits {
+        let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
+        let price = segment * u128::from(part.size_bytes) / self.profile.segment_bytes() as u128;
+        Credits(price.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// For a file that is being saved now.
+    pub(crate) fn rent(&self, size_bytes: u64) -> Rent {
+        let renewal_price = self.schedule.price(self.file_price(size_bytes));
+        Rent { paid: self.schedule.first_paid(self.leadership.window()), renewal_price }
+    }
+
+    fn price_of_bytes(&self, size_bytes: u64) -> Credits {
+        let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
+        let bytes = u128::from(size_bytes.max(self.least_billed_bytes));
+        let price = (segment * bytes).div_ceil(self.profile.segment_bytes() as u128);
+        Credits(price.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// What files of these sizes would cost a tenant, and what it has.
+    pub async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
+        let prices = sizes.iter().map(|&size_bytes| self.file_price(size_bytes).0);
+        let used = self.catalogue.usage(tenant.into()).await?;
+        let balance = self.balance(tenant, used)?;
+        Ok(Quote {
+            price: Credits(prices.fold(0, u64::saturating_add)),
+            balance,
+            outlook: self.outlook(tenant, balance).await?,
+            spent: used.spent,
+            stored_bytes: used.bytes,
+            network: self.network.genesis().key,
+            tenant: Some(TenantId { name: tenant.into(), gateway: self.network.key().public() }),
+        })
+    }
+
+    pub(crate) fn balance(&self, tenant: &str, used: Usage) -> Result<Credits, Failure> {
+        Ok(Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)))
+    }
+
+    async fn outlook(&self, tenant: &str, balance: Credits) -> Result<Outlook, Failure> {
+        let Some(calendar) = self.leadership.calendar() else { return Ok(Outlook::default()) };
+        Ok(self.schedule.outlook(
+            &self.dues(tenant).await?,
+            balance,
+            self.leadership.window(),
+            &calendar,
+        ))
+    }
+
+    /// The price of renewing a tenant's files, by the window until which they are paid for.
+    async fn dues(&self, tenant: &str) -> Result<Vec<(Window, Credits)>, Failure> {
+        let totals = self.catalogue.due_totals(tenant.into()).await?;
+        let mut dues = Vec::new();
+        for totals in totals.chunk_by(|a, b| a.bucket == b.bucket) {
+            let bucket = Bucket { tenant: tenant.into(), name: totals[0].bucket.clone() };
+            if !self.reads.settings(&bucket).await?.renewal_off {
+                dues.extend(totals.iter().map(|total| (total.paid, total.price)));
+            }
+        }
+        Ok(dues)
+    }
+
+    /// Writes every tenant's usage to the file from which a rebuild starts.
+    pub(crate) async fn save_usage(&self) -> Result<(), Failure> {
+        if !self.leadership.is_leader() {
+            return Ok(());
+        }
+        let (last, next_end) = (
+            self.statements.read().await?,
+            self.leadership.window().after(self.profile.term_windows),
+        );
+        if let Some(statement) = self.catalogue.new_statement(last, next_end).await? {
+            // A gateway that has lost its lease would leave out what its successor has charged.
+            self.leadership.confirm_lease().await?;
+            self.statements.write(statement).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a tenant could pay for a file of this size now.
+    pub(crate) async fn can_pay(&self, tenant: &str, size_bytes: u64) -> Result<bool, Failure> {
+        let charge = self.file_price(size_bytes);
+        let credit = Box::pin(self.credit_above_reserve(tenant, charge)).await?;
+        Ok(self.catalogue.can_pay(tenant.into(), charge, credit).await?)
+    }
+
+    /// Fails if the key that signed a request has been revoked since the request was let in.
+    pub fn check_authority(&self, authority: &Authority) -> Result<(), Failure> {
+        self.roster.upholds(authority)?.then_some(()).ok_or(Failure::Revoked)
+    }
+
+    /// Whether this tenant is to be told of a file only once it is sealed.
+    pub fn waits_for_seal(&self, tenant: &str) -> Result<bool, Failure> {
+        Ok(self.roster.now()?.waits_for_seal(tenant))
+    }
+}

@@ -1,0 +1,84 @@
+//! One catalogue at a time for each key. Two would each miss the other's files.
+//!
+//! The ledger holds a lease for the key, which all the gateways on one catalogue keep up. It passes
+//! at once to a catalogue that knows it, and to any other only once it has lapsed. Whoever takes it
+//! then closes the key's sectors. So a gateway that uses a sector only after it has kept the lease
+//! can save nothing behind its successor's back, however long it was paused.
+
+use catalogue::Witness;
+use client::SubmitError;
+use protocol::calls::question::LeaseOf;
+use protocol::{Action, LEASE_TICKS, LeaseId, Rejection, SectorId};
+
+use super::Leadership;
+use crate::context::ASK_TIMEOUT;
+use crate::failure::CatchUpError;
+
+const KEEPS_PER_LEASE: u32 = 3;
+
+impl Leadership {
+    pub(crate) async fn current_lease(&self) -> Result<Option<LeaseId>, CatchUpError> {
+        Ok(self.network.ask(&LeaseOf(self.network.key().public()), ASK_TIMEOUT).await?)
+    }
+
+    /// Each lease is new, so that no copy of the catalogue from before now can keep it. Gives it
+    /// back if an earlier one's gateways may still be answering.
+    pub(crate) async fn take_lease(
+        &self,
+        intact: Option<&Witness>,
+    ) -> Result<Option<LeaseId>, CatchUpError> {
+        if let Some(witness) = intact {
+            return self.follow_own_lease(witness).await.map(|()| None);
+        }
+        let (ours, current) = (self.catalogue.leases().await?, self.current_lease().await?);
+        // Naming a lease that nobody has makes sure that ours is the first, with nobody to outwait.
+        let after = current.map_or(Some(LeaseId::default()), |it| ours.contains(&it).then_some(it));
+        let lease = LeaseId(rand::random());
+        self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
+        let taken = self.submit_for_lease(Action::TakeLease { lease, after }).await;
+        if matches!(taken, Err(CatchUpError::Leased)) {
+            self.submit_for_lease(Action::AwaitLease).await?;
+        }
+        taken.map(|()| current.map(|_| lease))
+    }
+
+    /// An intact catalogue is so only if it follows its own lease, whose holder had our folder. An
+    /// earlier request for the same lease may have landed, or may yet.
+    async fn follow_own_lease(&self, witness: &Witness) -> Result<(), CatchUpError> {
+        let [lease, held] = witness.leases_to_take()?;
+        self.catalogue.set_leases(self.run, [lease, held]).await?;
+        match self.submit_for_lease(Action::TakeLease { lease, after: Some(held) }).await {
+            Err(CatchUpError::Leased) => self.submit_for_lease(Action::KeepLease(lease)).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Returns when the lease has passed to another catalogue.
+    pub(crate) async fn keep_lease(&self, lease: LeaseId) {
+        while !matches!(
+            self.submit_for_lease(Action::KeepLease(lease)).await,
+            Err(CatchUpError::Leased)
+        ) {
+            tokio::time::sleep(self.profile.slot() * LEASE_TICKS / KEEPS_PER_LEASE).await;
+        }
+    }
+
+    /// Whether a sector that we have just opened may be used.
+    pub(crate) async fn claim_sector(&self, lease: LeaseId, sector: SectorId) -> bool {
+        let claim = async { Ok(self.catalogue.claim_sector(self.run, sector).await?) };
+        let claimed = tokio::try_join!(claim, self.submit_for_lease(Action::KeepLease(lease)));
+        claimed.inspect_err(|error| tracing::warn!(%sector, %error, "cannot use a sector")).is_ok()
+    }
+
+    pub(super) async fn submit_for_lease(&self, action: Action) -> Result<(), CatchUpError> {
+        match self.network.submit(action).await {
+            Err(SubmitError::Rejected(Rejection::KeyInUse)) => Err(CatchUpError::Leased),
+            outcome => Ok(outcome.map(drop)?),
+        }
+    }
+
+    /// Notes the lease under which this run has recovered. A run has only one.
+    pub(crate) fn hold_lease(&self, lease: LeaseId) -> LeaseId {
+        *self.lease.get_or_init(|| lease)
+    }
+}

@@ -1,0 +1,56 @@
+//! Which gateways may answer for a key, and which of them does the work that one does for all.
+//!
+//! A [lease] on the ledger picks one catalogue. Its gateways keep track of each other's
+//! [membership], and each confirms the lease [before every answer](read_lease).
+
+mod lease;
+mod membership;
+mod probe;
+mod read_lease;
+
+use std::sync::{Arc, Mutex, OnceLock};
+
+use archive::Archive;
+use catalogue::{Catalogue, Run, RunId};
+use client::Network;
+use protocol::{LeaseId, Profile};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use self::probe::Probe;
+use self::read_lease::Confirmations;
+use crate::context::Handles;
+
+/// This gateway's standing among the others with its key.
+pub struct Leadership {
+    network: Network,
+    archive: Archive,
+    catalogue: Arc<Catalogue>,
+    profile: Profile,
+    run: RunId,
+    /// Every run on the catalogue, at our last heartbeat.
+    members: watch::Sender<Vec<Run>>,
+    /// The lease under which this run recovered.
+    lease: OnceLock<LeaseId>,
+    confirmations: Confirmations,
+    /// When 2f+1 verifiers last answered us.
+    heard_from_quorum: Mutex<Option<Instant>>,
+    probe: Probe,
+}
+
+impl Leadership {
+    pub(crate) fn build(handles: &Handles) -> Self {
+        Self {
+            network: handles.network.clone(),
+            archive: handles.archive.clone(),
+            catalogue: handles.catalogue.clone(),
+            profile: handles.profile.clone(),
+            run: handles.run,
+            members: watch::Sender::default(),
+            lease: OnceLock::new(),
+            confirmations: Confirmations::default(),
+            heard_from_quorum: Mutex::default(),
+            probe: Probe::default(),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What the catalogue says, for callers that have made any check that the answer needs.
+
+use std::collections::BTreeMap;
+
+use catalogue::{Basis, Incomplete, Page, Part, Plan, Query, Version};
+use metadata::names::{Bucket, Name, Serial};
+use protocol::{Claim, DeletionId, Receipt};
+
+use super::Reads;
+use crate::failure::Failure;
+
+impl Reads {
+    pub async fn basis_of(&self, upload: Serial) -> Result<Option<Basis>, Failure> {
+        Ok(self.catalogue.basis_of(upload).await?)
+    }
+
+    pub async fn buckets(&self, tenant: String) -> Result<Vec<(String, i64)>, Failure> {
+        Ok(self.catalogue.buckets(tenant).await?)
+    }
+
+    pub async fn claim(&self, id: Serial) -> Result<Option<Claim>, Failure> {
+        Ok(self.catalogue.claim(id).await?)
+    }
+
+    pub async fn completion(
+        &self,
+        name: &Name,
+        upload: Serial,
+    ) -> Result<Option<Version>, Failure> {
+        Ok(self.catalogue.completion(name, upload).await?)
+    }
+
+    pub async fn deletion_ids(&self, name: &Name) -> Result<Vec<DeletionId>, Failure> {
+        Ok(self.catalogue.deletion_ids(name).await?)
+    }
+
+    pub async fn has_bucket(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        Ok(self.catalogue.has_bucket(bucket).await?)
+    }
+
+    pub async fn has_ever_had(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        Ok(self.catalogue.has_ever_had(bucket).await?)
+    }
+
+    pub fn incomplete(&self) -> Option<Incomplete> {
+        self.catalogue.incomplete()
+    }
+
+    pub async fn is_being_written(&self, name: &Name) -> Result<bool, Failure> {
+        Ok(self.catalogue.is_being_written(name).await?)
+    }
+
+    pub async fn is_sure_of_bucket(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        Ok(self.catalogue.is_sure_of_bucket(bucket).await?)
+    }
+
+    /// It may be stale or have ended, so it is only for prefetching.
+    pub async fn peek_objects(&self, query: Query) -> Result<Page, Failure> {
+        Ok(self.catalogue.list_objects(query).await?)
+    }
+
+    pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {
+        Ok(self.catalogue.list_uploads(query).await?)
+    }
+
+    pub async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>, Failure> {
+        Ok(self.catalogue.parts(id).await?)
+    }
+
+    pub async fn receipt(&self, claim: Claim) -> Result<Receipt, Failure> {
+        Ok(self.catalogue.receipt(claim).await?)
+    }
+
+    pub async fn times_before(&self, name: &Name, id: Serial) -> Result<Vec<i64>, Failure> {
+        Ok(self.catalogue.times_before(name, id).await?)
+    }
+
+    pub async fn upload(&self, name: &Name, id: Serial) -> Result<Option<Plan>, Failure> {
+        Ok(self.catalogue.upload(name, id).await?)
+    }
+
+    /// It may be stale or have ended, so it is only for prefetching.
+    pub async fn peek_version(
+        &self,
+        name: &Name,
+        id: Option<Serial>,
+    ) -> Result<Option<Version>, Failure> {
+        Ok(self.catalogue.version(name, id).await?)
+    }
+}

@@ -1,0 +1,200 @@
+//! Finding versions, without showing one that has ended or that the gateway cannot vouch for.
+
+mod lookups;
+mod sealed;
+mod settings;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use archive::Archive;
+use catalogue::{Catalogue, CatalogueError, Incomplete, Page, Query, Term, Version};
+use client::{ReadCache, Reader};
+use futures::{StreamExt, TryStreamExt, stream};
+use metadata::Rent;
+use metadata::names::{Name, Serial};
+use metadata::schedule::Schedule;
+use prometheus_client::registry::Registry;
+use protocol::Claim;
+use tokio::time::Instant;
+
+pub use self::settings::PublicName;
+use crate::context::{Handles, Options};
+use crate::expiry::{Ends, Expiry, first_end};
+use crate::failure::Failure;
+use crate::leadership::Leadership;
+
+const REVIEWS_AT_ONCE: usize = 256;
+/// How long one request may go on clearing ended names out of its way. Its retry takes up from there.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Answers questions about names, versions and settings.
+pub struct Reads {
+    archive: Archive,
+    catalogue: Arc<Catalogue>,
+    schedule: Schedule,
+    leadership: Arc<Leadership>,
+    expiry: Arc<Expiry>,
+    /// Its contents expire, so that even a popular file is asked of its nodes several times a window.
+    pub cache: Option<Arc<ReadCache>>,
+    /// From when the operator allows answers that may be stale, if ever.
+    stale_from: Option<Instant>,
+    /// Whether the catalogue is served as it is, without the ledger.
+    is_read_only: bool,
+}
+
+impl Reads {
+    pub(crate) fn build(
+        handles: &Handles,
+        leadership: &Arc<Leadership>,
+        expiry: &Arc<Expiry>,
+        options: &Options,
+        registry: &mut Registry,
+    ) -> Self {
+        let cache_bytes = options.read_cache_bytes.unwrap_or(512 << 20);
+        Self {
+            archive: handles.archive.clone(),
+            catalogue: handles.catalogue.clone(),
+            schedule: handles.schedule,
+            leadership: leadership.clone(),
+            expiry: expiry.clone(),
+            cache: (cache_bytes > 0)
+                .then(|| ReadCache::new(cache_bytes, handles.profile.window() / 4, registry)),
+            stale_from: options.stale_after().map(|after| Instant::now() + after),
+            is_read_only: options.read_only,
+        }
+    }
+
+    /// One version of a key, or else its newest. It fails rather than say that there is no file
+    /// when a sector that has not been read may hold one, or give as the newest one that may not be.
+    pub async fn version(
+        &self,
+        name: &Name,
+        id: Option<Serial>,
+    ) -> Result<Option<Version>, Failure> {
+        let terms = |found: &Option<Version>| found.iter().map(Version::term).collect();
+        let incomplete = self.catalogue.incomplete();
+        let allows_stale = self.forbidding_gaps().is_none();
+        let found = self.without_ended(|| self.catalogue.version(name, id), terms).await?;
+        let may_be_unread = |incomplete: Incomplete| match (&found, id) {
+            (Some(newest), None) => {
+                incomplete.may_supersede(newest.id) && !(allows_stale && newest.file().is_some())
+            }
+            (Some(_), Some(_)) => false,
+            (None, wanted) => wanted.is_none_or(|wanted| incomplete.may_supersede(wanted)),
+        };
+        if incomplete.is_some_and(may_be_unread) {
+            return Err(Failure::Incomplete);
+        }
+        // A file whose first term is not nearly over is younger than any tombstone that has ended.
+        let is_old = |rent: Rent| rent.paid <= self.schedule.due_by(self.leadership.window());
+        if let (Some(newest), None) = (&found, id)
+            && newest.metadata.rent.is_some_and(is_old)
+        {
+            self.check_undoubted(vec![newest.id]).await?;
+        }
+        Ok(found)
+    }
+
+    /// Fails if a tombstone that has ended may have hidden one of these files.
+    async fn check_undoubted(&self, versions: Vec<Serial>) -> Result<(), Failure> {
+        match self.catalogue.first_in_doubt(versions).await? {
+            Some(version) if !self.allows_stale() => {
+                let claim = self.catalogue.claim(version).await?;
+                let key = claim.map(|claim| claim.entry.label.key).unwrap_or_default();
+                Err(Failure::MayBeHidden { key, version })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
+        self.check_complete()?;
+        let list = || self.catalogue.list_objects(query.clone());
+        let page = self.without_ended(list, |page| page.terms.clone()).await?;
+        self.check_undoubted(page.terms.iter().map(|term| term.version).collect()).await?;
+        Ok(page)
+    }
+
+    pub async fn list_versions(&self, query: Query) -> Result<Page, Failure> {
+        self.check_complete()?;
+        let list = || self.catalogue.list_versions(query.clone());
+        self.without_ended(list, |page| page.terms.clone()).await
+    }
+
+    /// Looks again until all that is found rests on versions which last. Those in their last window
+    /// are doubted too, since it may have closed without our hearing of it.
+    async fn without_ended<T, F: Future<Output = Result<T, CatalogueError>>>(
+        &self,
+        look: impl Fn() -> F,
+        terms: fn(&T) -> Vec<Term>,
+    ) -> Result<T, Failure> {
+        let (window, deadline) = (self.leadership.window(), Instant::now() + CLEARING_PATIENCE);
+        while Instant::now() < deadline {
+            let found = look().await?;
+            let doubted = terms(&found).into_iter().filter(|term| term.ends <= window).collect();
+            if !Box::pin(self.review_all(doubted)).await? {
+                return Ok(found);
+            }
+        }
+        Err(Failure::Busy)
+    }
+
+    /// Has the catalogue agree with the ledger on these, and says whether that changed any.
+    pub(crate) async fn review_all(&self, terms: Vec<Term>) -> Result<bool, Failure> {
+        let ends = Ends::default();
+        let reviews = stream::iter(terms).map(|term| self.review(term, &ends));
+        let changed: Vec<_> = reviews.buffered(REVIEWS_AT_ONCE).try_collect().await?;
+        Ok(changed.contains(&true))
+    }
+
+    async fn review(&self, term: Term, ends: &Ends) -> Result<bool, Failure> {
+        match self.expiry.sector_ends(term.version, ends).await? {
+            Some(sectors) => match first_end(&sectors) {
+                ends if ends <= term.ends => return Ok(false),
+                ends => self.catalogue.extend_term(Term { ends, ..term }).await?,
+            },
+            None if self.expiry.end_term(term.version).await? => {}
+            None => return self.check_complete().map(|()| false),
+        }
+        Ok(true)
+    }
+
+    /// Prepares the reader for a file. A read-only gateway may have to search for its nodes.
+    pub async fn prepare_to_read(&self, claim: &Claim) -> Result<(), Failure> {
+        if self.is_read_only {
+            self.archive.reader().allow_search(&self.catalogue.receipt(claim.clone()).await?);
+        }
+        Ok(())
+    }
+
+    /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call
+    /// this before the lookup that it qualifies.
+    pub fn forbidding_gaps(&self) -> Option<Incomplete> {
+        self.catalogue.incomplete().filter(|_| !self.allows_stale())
+    }
+
+    fn allows_stale(&self) -> bool {
+        self.stale_from.is_some_and(|from| from <= Instant::now())
+    }
+
+    /// For an answer that any unread sector could change, such as a listing.
+    pub fn check_complete(&self) -> Result<(), Failure> {
+        self.forbidding_gaps().map_or(Ok(()), |_| Err(Failure::Incomplete))
+    }
+
+    /// Fails unless no unread sector can hold a newer version of this key. An operator may allow a
+    /// stale answer, but a write that depended on an outdated version would make the mistake permanent.
+    pub async fn check_current(&self, name: &Name) -> Result<(), Failure> {
+        let Some(incomplete) = self.catalogue.incomplete() else { return Ok(()) };
+        match self.catalogue.version(name, None).await? {
+            Some(newest) if !incomplete.may_supersede(newest.id) => Ok(()),
+            _ => Err(Failure::Incomplete),
+        }
+    }
+
+    /// Reads the bytes of the versions that were found.
+    pub fn reader(&self) -> &Reader {
+        self.archive.reader()
+    }
+}

@@ -1,0 +1,373 @@
+//! Keeping the catalogue level with the network, after a crash, an old disk or a lost one alike.
+//!
+//! The catalogue holds a [`Bookmark`]: the segments whose entries it is known to have. The first
+//! gateway to start asks the ledger what lies beyond that, and reads those entries back. An old
+//! disk has an old bookmark and an empty one has none, so nothing needs to be detected. When one of
+//! several gateways dies, another does the same for that one's sectors alone.
+//!
+//! What cannot be read at a start is kept as [`Gap`]s, which are retried while the gateways serve.
+
+mod read_back;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use archive::Archive;
+use catalogue::{Bookmark, Catalogue, Gap, Progress, Run, RunId, Statement, Witness};
+use client::{Network, NoAnswer, SubmitError};
+use daemon::lock;
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use metadata::schedule::Schedule;
+use protocol::calls::question::{Locate, Now, SectorsOf};
+use protocol::{Action, Committee, LeaseId, Profile, SectorId, SectorInfo, Tick};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use self::read_back::ReadBack;
+use crate::context::{ASK_TIMEOUT, Handles, Options};
+use crate::failure::CatchUpError;
+use crate::leadership::Leadership;
+use crate::statements::StatementFile;
+
+const LOOKS_PER_TICK: u32 = 8;
+const QUESTIONS_AT_ONCE: usize = 32;
+const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the ledger has of ours beyond a bookmark.
+struct Survey {
+    since: Bookmark,
+    /// What will have been learned, once the entries in `sectors` are recorded.
+    progress: Progress,
+    sectors: Vec<SectorInfo>,
+}
+
+/// The saves that have begun, and are not yet recorded or refused.
+#[derive(Default)]
+pub(crate) struct Saves(Mutex<watch::Sender<()>>);
+
+/// Brings the catalogue up to date with the network.
+pub(crate) struct Recovery {
+    network: Network,
+    archive: Archive,
+    catalogue: Arc<Catalogue>,
+    profile: Profile,
+    schedule: Schedule,
+    run: RunId,
+    statements: StatementFile,
+    leadership: Arc<Leadership>,
+    lost_sectors: Vec<SectorId>,
+    /// Until then, a node that is restarting or cut off costs a rebuild only time.
+    wait_for_gaps: Duration,
+    /// The floor of the last bookmark that we saw.
+    floor: Mutex<SectorId>,
+    saves: Saves,
+}
+
+impl Recovery {
+    pub(crate) fn build(
+        handles: &Handles,
+        leadership: &Arc<Leadership>,
+        options: &Options,
+    ) -> Self {
+        let profile = &handles.profile;
+        let until_repair = profile.window() * profile.repair_after + profile.grace();
+        Self {
+            network: handles.network.clone(),
+            archive: handles.archive.clone(),
+            catalogue: handles.catalogue.clone(),
+            profile: handles.profile.clone(),
+            schedule: handles.schedule,
+            run: handles.run,
+            statements: handles.statements.clone(),
+            leadership: leadership.clone(),
+            lost_sectors: options.lost_sectors.clone(),
+            wait_for_gaps: options
+                .stale_after()
+                .map_or(until_repair, |after| after.min(until_repair)),
+            floor: Mutex::default(),
+            saves: Saves::default(),
+        }
+    }
+
+    /// Settles every write that was ever begun under our key, except those in segments that cannot
+    /// be read, which leave the catalogue incomplete. No other run may be level.
+    async fn settle_all(&self, retired: Vec<RunId>) -> Result<(), CatchUpError> {
+        // A listing that is a moment old could hide a sector with receipts in it.
+        let survey = self.close_all(Committee::quorum, |all| all).await?;
+        let statement = self.note_missed_tombstones(&survey).await?;
+        self.catalogue.restore_usage(statement).await?;
+        self.catalogue.add_gaps(&survey.gaps()).await?;
+        self.catalogue.move_bookmark(self.run, survey.progress).await?;
+
+        let mut gaps = self.fill_gaps().await?;
+        let deadline = Instant::now() + self.wait_for_gaps;
+        while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
+            sleep(GAP_RETRY_INTERVAL).await;
+            gaps = self.fill_gaps().await?;
+        }
+        if !gaps.is_empty() {
+            tracing::error!(
+                "going into service with an incomplete catalogue: some names are unknown"
+            );
+            self.catalogue.accept_gaps().await?;
+        }
+        Ok(self.catalogue.forget_runs(retired).await?)
+    }
+
+    /// Gives the last statement, once it says which files may have been hidden by tombstones that
+    /// ended before this catalogue could read them. Every later rebuild must doubt those too.
+    async fn note_missed_tombstones(&self, survey: &Survey) -> Result<Statement, CatchUpError> {
+        let (mut statement, now) = (self.statements.read().await?, self.network.time().await?);
+        let claimed = self.catalogue.claimed_sectors().await?;
+        let is_behind = self.catalogue.is_behind(&statement).await?
+            || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector));
+        if is_behind
+            && statement.tombstones_last_until < now.window
+            && let Some(window) = self.schedule.outlived_tombstone_before(now.window)
+        {
+            tracing::warn!(
+                "nothing shows that a gateway has kept the tombstones until now, so files whose \
+                 paid time is over will not be served by name"
+            );
+            statement.doubted_before = window;
+            self.statements.write(statement.clone()).await?;
+        }
+        Ok(statement)
+    }
+
+    /// Settles the writes of runs that have been retired, while others go on. All that they
+    /// acknowledged is recorded already, so a sector that cannot be read makes no answer stale. It
+    /// only keeps its run's unacknowledged writes in flight.
+    async fn settle(&self, mut retired: Vec<RunId>) -> Result<(), CatchUpError> {
+        let mut theirs = self.catalogue.claimed_sectors().await?;
+        theirs.retain(|_, run| retired.contains(run));
+        let survey = self.close_all(Committee::one_honest, |_| theirs.keys().copied().collect());
+        let mut survey = survey.await?;
+        // The bookmark has no place for a sector that the listing was too old to show.
+        if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
+            return Err(NoAnswer::Timeout.into());
+        }
+        let unreadable = Mutex::new(Vec::new());
+        let note = |gap: Gap, unread: Vec<_>| {
+            lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
+            future::ok(())
+        };
+        let gaps = survey.gaps();
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, note).await?;
+        let unreadable = lock(&unreadable).clone();
+        for sector in &unreadable {
+            survey.progress.held.remove(sector);
+            retired.retain(|run| theirs.get(sector) != Some(run));
+        }
+        self.catalogue.move_bookmark(self.run, survey.progress).await?;
+        self.catalogue.forget_runs(retired).await?;
+        if unreadable.is_empty() { Ok(()) } else { Err(CatchUpError::Unreadable(unreadable.len())) }
+    }
+
+    /// Moves the bookmark without reading anything back. Every entry that the ledger now has in our
+    /// sectors is from a save that has begun, so once those are over the catalogue has them all.
+    pub(crate) async fn move_bookmark(&self) -> Result<(), CatchUpError> {
+        let claimed = self.catalogue.claimed_sectors().await?;
+        let not_theirs = |id: &SectorId| claimed.get(id).is_none_or(|run| *run == self.run);
+        let choose = |all: Vec<_>| all.into_iter().filter(not_theirs).collect();
+        let Survey { mut progress, sectors, .. } =
+            self.survey(Committee::one_honest, choose).await?;
+        // Of a sector that nobody had claimed, all that we can know is that it came to nothing.
+        for unclaimed in sectors.iter().filter(|sector| !claimed.contains_key(&sector.id)) {
+            progress.held.remove(&unclaimed.id);
+        }
+        self.saves.those_begun_are_over().await;
+        Ok(self.catalogue.move_bookmark(self.run, progress).await?)
+    }
+
+    /// Lists the sectors beyond the bookmark, and looks at those that `choose` gives back.
+    async fn survey(
+        &self,
+        witnesses: fn(&Committee) -> usize,
+        choose: impl Fn(Vec<SectorId>) -> Vec<SectorId>,
+    ) -> Result<Survey, CatchUpError> {
+        let (network, since) = (&self.network, self.catalogue.bookmark().await?);
+        *lock(&self.floor) = since.floor();
+        let (owner, mut next, mut listed) = (network.key().public(), since.next, Vec::new());
+        loop {
+            let question = SectorsOf { owner, from: next };
+            let list = network.ask_until(witnesses, &question, ASK_TIMEOUT).await?;
+            next = list.next.or(list.sectors.last().map(|last| last.after(1))).unwrap_or(next);
+            listed.extend(list.sectors);
+            if list.next.is_none() {
+                break;
+            }
+        }
+        let chosen = choose(since.open.keys().chain(&listed).copied().collect());
+        let locate = |id| async move { network.ask(&Locate(id), ASK_TIMEOUT).await };
+        let found = stream::iter(chosen.clone()).map(locate).buffered(QUESTIONS_AT_ONCE);
+        let found: Vec<_> = found.try_collect().await?;
+        // More batches may still join the last segment of an open sector.
+        let growing = |found: &Option<SectorInfo>| {
+            found.as_ref().filter(|it| it.open).map(|it| it.segments.saturating_sub(1))
+        };
+        let held = chosen.into_iter().zip(found.iter().map(growing)).collect();
+        let sectors = found.into_iter().flatten().collect();
+        Ok(Survey { since, progress: Progress { listed, next, held }, sectors })
+    }
+
+    /// Closes the chosen sectors, so that no write can land in them later.
+    async fn close_all(
+        &self,
+        witnesses: fn(&Committee) -> usize,
+        choose: impl Fn(Vec<SectorId>) -> Vec<SectorId>,
+    ) -> Result<Survey, CatchUpError> {
+        loop {
+            let survey = self.survey(witnesses, &choose).await?;
+            let open: Vec<_> = survey.sectors.iter().filter(|it| it.open).map(|it| it.id).collect();
+            if open.is_empty() {
+                return Ok(survey);
+            }
+            let close = |id| async move {
+                match self.network.submit(Action::CloseSector(id)).await {
+                    Ok(_) | Err(SubmitError::Rejected(_)) => Ok(()),
+                    Err(error) => Err(error),
+                }
+            };
+            stream::iter(open).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, close).await?;
+        }
+    }
+
+    /// Tries once more to read the gaps that the gateways are in service without.
+    pub(crate) async fn retry_gaps(&self) -> Result<(), CatchUpError> {
+        if self.leadership.is_leader()
+            && self.catalogue.incomplete().is_some()
+            && self.fill_gaps().await?.is_empty()
+        {
+            tracing::info!("every sector has now been read, so the catalogue is complete");
+        }
+        Ok(())
+    }
+
+    /// Tries each gap once, and returns those that remain.
+    async fn fill_gaps(&self) -> Result<Vec<Gap>, CatchUpError> {
+        self.catalogue
+            .doubt_files_paid_before(self.statements.read().await?.doubted_before)
+            .await?;
+        let gaps = self.catalogue.gaps().await?;
+        let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
+        tracing::info!(sectors, "reading back what the catalogue may lack");
+        let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
+        Ok(self.catalogue.gaps().await?)
+    }
+
+    /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.
+    /// `known` is the roll as it was when we joined, and `intact` is the catalogue's witness, if
+    /// that has shown it to be as it was left.
+    ///
+    /// A run that is level and has beaten since is proof, for it has never lost touch with this
+    /// database. With no such run, the oldest asks the network, and the rest wait for its word.
+    pub(crate) async fn try_to_recover(
+        &self,
+        known: &[Run],
+        intact: Option<&Witness>,
+    ) -> Result<Option<LeaseId>, CatchUpError> {
+        let runs = self.leadership.members();
+        let living = || runs.iter().filter(|run| !run.retired);
+        let has_beaten =
+            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats < run.beats);
+        let witness = match living().find(|run| run.level && has_beaten(run)) {
+            Some(peer) if living().any(|run| run.id == self.run && run.folders != peer.folders) => {
+                return Err(CatchUpError::Apart);
+            }
+            Some(peer) => peer.id,
+            None if living().all(|run| !run.level && run.id >= self.run) => {
+                self.take_the_key(retired(&runs), intact).await?;
+                self.run
+            }
+            None => return Ok(None),
+        };
+        self.catalogue.become_level(self.run, witness).await?;
+        let [lease, _] = self.catalogue.leases().await?;
+        Ok(Some(self.leadership.hold_lease(lease)))
+    }
+
+    async fn take_the_key(
+        &self,
+        retired: Vec<RunId>,
+        intact: Option<&Witness>,
+    ) -> Result<(), CatchUpError> {
+        let following = self.leadership.take_lease(intact).await?;
+        let first_tick = self.tick_of_a_quorum().await?.after(1);
+        self.catalogue.number_from(first_tick).await?;
+        let outwait =
+            OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
+        let outwait = async { outwait.await.transpose() };
+        tokio::try_join!(self.settle_all(retired), outwait, self.until_tick(first_tick)).map(drop)
+    }
+
+    /// Once a quorum has shown our first tick, the key's next holder must count from a later one.
+    async fn until_tick(&self, tick: Tick) -> Result<(), CatchUpError> {
+        while self.tick_of_a_quorum().await? < tick {
+            tokio::time::sleep(self.profile.slot() / LOOKS_PER_TICK).await;
+        }
+        Ok(())
+    }
+
+    async fn tick_of_a_quorum(&self) -> Result<Tick, CatchUpError> {
+        Ok(self.network.ask_until(Committee::quorum, &Now, ASK_TIMEOUT).await?.tick)
+    }
+
+    /// Takes over from the gateways that have died.
+    pub(crate) async fn take_over(&self) -> Result<(), CatchUpError> {
+        let retired = retired(&self.leadership.next_members().await);
+        if self.leadership.is_leader() && !retired.is_empty() {
+            tracing::info!(gateways = retired.len(), "taking over");
+            self.settle(retired).await?;
+        }
+        Ok(())
+    }
+
+    /// Nothing that is saved from now on is in a sector before this.
+    pub(crate) fn floor(&self) -> SectorId {
+        *lock(&self.floor)
+    }
+
+    /// The bookmark passes no new batch until this is dropped, once its entry is recorded or refused.
+    pub(crate) fn begin_save(&self) -> watch::Receiver<()> {
+        self.saves.begin()
+    }
+}
+
+impl Survey {
+    /// The segments that lie beyond the bookmark.
+    fn gaps(&self) -> Vec<Gap> {
+        // A write that the catalogue has not heard of began after its bookmark.
+        let floor = self.since.floor();
+        let gap = |sector: &SectorInfo| {
+            let segments = self.since.held_of(sector.id)?..sector.segments;
+            (!segments.is_empty()).then_some(Gap {
+                sector: sector.id,
+                segments,
+                floor,
+                horizon: None,
+            })
+        };
+        self.sectors.iter().filter_map(gap).collect()
+    }
+}
+
+impl Saves {
+    /// The save is over when this is dropped.
+    pub(crate) fn begin(&self) -> watch::Receiver<()> {
+        lock(&self.0).subscribe()
+    }
+
+    /// Only one caller may wait at a time, and to the end.
+    async fn those_begun_are_over(&self) {
+        let begun = std::mem::take(&mut *lock(&self.0));
+        begun.closed().await;
+    }
+}
+
+fn retired(runs: &[Run]) -> Vec<RunId> {
+    runs.iter().filter(|run| run.retired).map(|run| run.id).collect()
+}

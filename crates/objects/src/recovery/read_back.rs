@@ -1,0 +1,101 @@
+//! Reading entries back from the nodes into the catalogue. A segment that cannot be read holds up
+//! no other.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use archive::{Archive, Floors, Found, RecoverError};
+use catalogue::{Catalogue, CatalogueError, Gap};
+use client::NoAnswer;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use protocol::SectorId;
+use tokio::sync::Semaphore;
+
+use crate::failure::Interrupted;
+
+const GAPS_AT_ONCE: usize = 32;
+/// In all gaps together. Each is held whole in memory.
+const SEGMENTS_AT_ONCE: usize = 16;
+
+/// One attempt at some gaps.
+pub(super) struct ReadBack<'a> {
+    catalogue: &'a Catalogue,
+    lost_sectors: &'a [SectorId],
+    recovery: archive::Recovery,
+    segments: Semaphore,
+}
+
+impl<'a> ReadBack<'a> {
+    /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
+    /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
+    pub(crate) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
+        archive: &Archive,
+        catalogue: &'a Catalogue,
+        lost_sectors: &'a [SectorId],
+        gaps: Vec<Gap>,
+        done: impl Fn(Gap, Vec<Range<u32>>) -> F,
+    ) -> Result<(), Interrupted> {
+        let in_flight = catalogue.floors().await?;
+        let spills = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest()).min();
+        let floors = Floors {
+            of_entry: Some(Box::new(move |claim| in_flight.of(claim))),
+            spills: spills.unwrap_or_default(),
+        };
+        let recovery = archive::Recovery::new(archive, lost_sectors, floors);
+        let segments = Semaphore::new(SEGMENTS_AT_ONCE);
+        let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
+        let read = |gap: Gap| async move {
+            let unread = this.read_gap(&gap).await?;
+            Ok(done(gap, unread).await?)
+        };
+        stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
+    }
+
+    async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
+        let failures = match self.recovery.segments(gap.sector).await {
+            // A sector with a gap was closed, so these verifiers are behind.
+            Ok(segments) if segments.iter().any(Found::is_open) => {
+                return Err(Interrupted::Network(NoAnswer::Timeout.into()));
+            }
+            Ok(segments) => {
+                let wanted = (0..).zip(segments).filter(|(index, _)| gap.segments.contains(index));
+                let reads = wanted.map(|(index, segment)| async move {
+                    let failure = self.read_segment(segment).await?;
+                    Ok::<_, Interrupted>(failure.map(|error| (index..index + 1, error)))
+                });
+                future::try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect()
+            }
+            Err(error) => vec![(gap.segments.clone(), unless_general(error)?)],
+        };
+        let Some((_, error)) = failures.first() else { return Ok(Vec::new()) };
+        let sector = gap.sector;
+        if self.lost_sectors.contains(&sector) {
+            tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
+            return Ok(Vec::new());
+        }
+        tracing::warn!(
+            %sector, %error,
+            "cannot read all the names in a sector, and will try again. If it is lost for good, \
+             name it in `lost_sectors`"
+        );
+        Ok(failures.into_iter().map(|(segments, _)| segments).collect())
+    }
+
+    /// Records a segment's entries, and returns the reason if any may be missing.
+    async fn read_segment(&self, segment: Found) -> Result<Option<RecoverError>, Interrupted> {
+        let _permit = self.segments.acquire().await;
+        let (mut records, mut failure) = (Vec::new(), None);
+        for entry in self.recovery.entries(segment).await {
+            match entry {
+                Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
+                Err(error) => failure = Some(unless_general(error)?),
+            }
+        }
+        future::try_join_all(records).await?;
+        Ok(failure)
+    }
+}
+
+fn unless_general(error: RecoverError) -> Result<RecoverError, Interrupted> {
+    if error.is_general() { Err(Interrupted::Network(error)) } else { Ok(error) }
+}

@@ -1,0 +1,77 @@
+//! Keeping on the network what must stay there. Only the leader does this, apart from a renewal that
+//! a tenant asks for.
+
+mod keeping;
+mod refresh;
+mod renewal;
+mod rescue;
+mod sweep;
+
+use std::sync::{Arc, Mutex};
+
+use archive::Archive;
+use catalogue::{Catalogue, RunId};
+use client::Network;
+use metadata::schedule::Schedule;
+use prometheus_client::registry::Registry;
+use protocol::{Profile, Window};
+use tenants::Roster;
+
+use self::renewal::RenewalMetrics;
+pub(crate) use self::rescue::Rescue;
+use crate::accounts::Accounts;
+use crate::context::Handles;
+use crate::expiry::Expiry;
+use crate::leadership::Leadership;
+use crate::reads::Reads;
+use crate::recovery::Recovery;
+use crate::writes::Writes;
+
+/// Renews, refreshes and rescues what is saved.
+pub struct Retention {
+    network: Network,
+    archive: Archive,
+    catalogue: Arc<Catalogue>,
+    roster: Arc<Roster>,
+    profile: Profile,
+    schedule: Schedule,
+    run: RunId,
+    leadership: Arc<Leadership>,
+    expiry: Arc<Expiry>,
+    recovery: Arc<Recovery>,
+    reads: Arc<Reads>,
+    accounts: Arc<Accounts>,
+    writes: Arc<Writes>,
+    /// When all sectors are next to be looked at, while the catalogue has a gap.
+    next_look_at_sectors: Mutex<Window>,
+    renewals: RenewalMetrics,
+}
+
+impl Retention {
+    pub(crate) fn build(
+        handles: &Handles,
+        (leadership, expiry, recovery): (&Arc<Leadership>, &Arc<Expiry>, &Arc<Recovery>),
+        reads: &Arc<Reads>,
+        accounts: &Arc<Accounts>,
+        writes: &Arc<Writes>,
+        registry: &mut Registry,
+    ) -> Self {
+        Self {
+            network: handles.network.clone(),
+            archive: handles.archive.clone(),
+            catalogue: handles.catalogue.clone(),
+            roster: handles.roster.clone(),
+            profile: handles.profile.clone(),
+            schedule: handles.schedule,
+            run: handles.run,
+            leadership: leadership.clone(),
+            expiry: expiry.clone(),
+            recovery: recovery.clone(),
+            reads: reads.clone(),
+            accounts: accounts.clone(),
+            writes: writes.clone(),
+            next_look_at_sectors: Mutex::default(),
+            renewals: RenewalMetrics::registered(registry),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! One run of a gateway: catch up with the network, only then answer, and keep the jobs going.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalogue::Witness;
+use daemon::Jobs;
+use protocol::LeaseId;
+
+use crate::Store;
+use crate::failure::CatchUpError;
+use crate::retention::Rescue;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
+const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
+const GAP_RETRY_INTERVAL_SLOTS: u32 = 15;
+
+/// Repeats one method of a part. If a leadership is given, each run waits until it has the lead.
+macro_rules! repeat {
+    ($jobs:ident, $name:literal, $pause:expr, $part:expr => $job:ident $(, $leadership:expr)?) => {
+        let shared = ($part.clone(), $($leadership.clone())?);
+        $jobs.repeat($name, $pause, move || {
+            let shared = shared.clone();
+            async move {
+                $(repeat!(@wait shared, $leadership);)?
+                shared.0.$job().await
+            }
+        });
+    };
+    (@wait $shared:ident, $leadership:expr) => {
+        $shared.1.until_leader().await
+    };
+}
+
+impl Store {
+    /// Catches up, and then serves until this run must end. It returns why, and a new run must then
+    /// start from a new catalogue connection. `open` is called once requests may be answered.
+    pub async fn serve(
+        &self,
+        jobs: &mut Jobs,
+        witness: Option<Witness>,
+        open: impl Fn(),
+    ) -> &'static str {
+        let leadership = self.leadership.clone();
+        jobs.spawn("assurance", async move { leadership.keep_confirming().await });
+        repeat!(jobs, "quorum", self.handles.profile.slot(), self.leadership => try_to_reach_quorum);
+        let working = async {
+            if let Some(lease) = catch_up(self, open, witness).await {
+                start_jobs(jobs, self, lease);
+                tracing::info!("caught up, and serving S3");
+                self.leadership.keep_lease(lease).await;
+            }
+        };
+        tokio::select! {
+            () = working => "a gateway with another catalogue has taken this key's lease",
+            () = self.leadership.send_heartbeats() => "the other gateways took this one for dead",
+            why = self.until_catalogue_is_lost() => why,
+        }
+    }
+
+    /// Returns why the run must end.
+    pub async fn until_catalogue_is_lost(&self) -> &'static str {
+        self.handles.catalogue.until_broken().await;
+        "the connection to the catalogue is lost"
+    }
+}
+
+/// Calls `open` as soon as that is safe. `None` if it was called, and the run must end.
+async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> Option<LeaseId> {
+    let known = store.leadership.next_members().await;
+    let is_intact = match &witness {
+        Some(witness) => insist(|| is_intact(store, witness)).await,
+        None => false,
+    };
+    if is_intact {
+        tracing::info!("the catalogue is as it was left, so reads are served while we catch up");
+        open();
+    }
+    let lease = loop {
+        match store.recovery.try_to_recover(&known, witness.as_ref().filter(|_| is_intact)).await {
+            Ok(Some(lease)) => break lease,
+            Ok(None) => {}
+            Err(CatchUpError::Leased) if is_intact => return None,
+            Err(error) => tracing::warn!(%error, "cannot catch up yet"),
+        }
+        store.leadership.next_members().await;
+    };
+    if let Some(witness) = witness {
+        store.handles.catalogue.call_witness(witness, store.handles.run, lease);
+    }
+    store.handles.catalogue.set_doubting(false);
+    open();
+    Some(lease)
+}
+
+/// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.
+async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpError> {
+    let Some(held) = store.handles.catalogue.witnessed_lease(witness).await? else {
+        return Ok(false);
+    };
+    let current = store.leadership.current_lease().await?;
+    Ok(current.is_some_and(|it| it == held || Some(it) == witness.next_lease()))
+}
+
+fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
+    let slot = store.handles.profile.slot();
+    let claiming = store.leadership.clone();
+    store.handles.archive.open_sectors(move |sector| {
+        let leadership = claiming.clone();
+        async move { leadership.claim_sector(lease, sector).await }
+    });
+    repeat!(jobs, "bookmark", slot * BOOKMARK_INTERVAL_SLOTS, store.recovery => move_bookmark);
+    repeat!(jobs, "leeway", slot, store.leadership => review_leeway);
+    repeat!(jobs, "take_over", Duration::ZERO, store.recovery => take_over);
+    repeat!(jobs, "gaps", slot * GAP_RETRY_INTERVAL_SLOTS, store.recovery => retry_gaps);
+    // One that did not wait for the lead would do nothing, and then sleep for a whole window.
+    let window = store.handles.profile.window();
+    repeat!(jobs, "usage", window, store.accounts => save_usage, store.leadership);
+    repeat!(jobs, "terms", window, store.retention => sweep_terms, store.leadership);
+    repeat!(jobs, "renewals", window, store.retention => renew_files, store.leadership);
+    repeat!(jobs, "paid_files", window, store.retention => keep_paid_files, store.leadership);
+    repeat!(jobs, "overdue_files", window, store.retention => keep_overdue_files, store.leadership);
+    repeat!(jobs, "overdue_entries", window, store.retention => keep_overdue_entries, store.leadership);
+    repeat!(jobs, "unread_files", window, store.retention => keep_unread_files, store.leadership);
+    let rescue = Arc::new(Rescue::new(store.retention.clone()));
+    repeat!(jobs, "rescue", window, rescue => run_once);
+    repeat!(jobs, "buckets", window, store.retention => refresh_buckets, store.leadership);
+    repeat!(jobs, "burials", window, store.retention => refresh_tombstones, store.leadership);
+    repeat!(jobs, "tags", window, store.retention => refresh_tags, store.leadership);
+    repeat!(jobs, "settings", window, store.retention => refresh_settings, store.leadership);
+    repeat!(jobs, "sweep", SWEEP_PAUSE, store.writes => sweep_uploads);
+}
+
+/// A gateway that may be behind would give wrong answers, so it waits for as long as it takes.
+pub async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(step: impl Fn() -> F) -> T {
+    loop {
+        match step().await {
+            Ok(done) => return done,
+            Err(error) => tracing::warn!(%error, "cannot catch up yet"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,46 @@
+//! The file that keeps tenants' usage beyond the terms of their files, for a rebuild to start from.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use catalogue::Statement;
+use protocol::PublicKey;
+
+/// It is beside the tenants' file, which has the other side of their accounts and is backed up.
+#[derive(Clone)]
+pub(crate) struct StatementFile(PathBuf);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "tenants' usage cannot be kept in {}: {cause}. If the file is damaged, restore it or remove it",
+    path.display()
+)]
+pub struct StatementError {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+impl StatementFile {
+    pub(crate) fn beside(tenants_file: &Path, gateway: PublicKey) -> Self {
+        Self(tenants_file.with_file_name(format!("usage-{gateway}.json")))
+    }
+
+    /// With no file, this is a statement that counts nothing.
+    pub(crate) async fn read(&self) -> Result<Statement, StatementError> {
+        let statement = match tokio::fs::read(&self.0).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Statement::default()),
+            json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
+        };
+        statement.map_err(|cause| self.error(cause))
+    }
+
+    pub(crate) async fn write(&self, statement: Statement) -> Result<(), StatementError> {
+        let path = self.0.clone();
+        let write = move || daemon::write_atomically(&path, &serde_json::to_vec(&statement)?);
+        daemon::blocking(write).await.map_err(|cause| self.error(cause))
+    }
+
+    fn error(&self, cause: io::Error) -> StatementError {
+        StatementError { path: self.0.clone(), cause }
+    }
+}

@@ -1,0 +1,180 @@
+//! Saving the parts of a large upload while the rest are still arriving.
+//!
+//! Each such part is a write of its own, under a name that no request can spell. So it is saved
+//! exactly once, whichever gateway dies, and then it leaves the spool. The completion takes over its
+//! pieces as a copy would, and is charged the file's whole price. If the upload is abandoned, the
+//! gateway has paid for the part's one term, and never renews it. The catalogue bounds that loss.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use archive::Draft;
+use daemon::lock;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use metadata::names::Name;
+use metadata::{Kind, PartId};
+use protocol::Claim;
+use tenants::Authority;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
+
+use super::spool::Staged;
+use super::{Content, Write, Writes};
+use crate::failure::Failure;
+
+/// While the network is behind, a part's answer is held back as if it had come at this rate, in
+/// bytes a second. Stock clients slow down for that, whereas a few refusals would end their upload.
+const THROTTLED_RATE: f64 = 1e6;
+/// Stock clients give up after 60 s of silence.
+const MAX_DELAY: Duration = Duration::from_secs(45);
+const PARTS_AT_ONCE: usize = 64;
+/// A part that is only partly saved when its gateway dies must be saved again, so a tenant's parts
+/// leave one after another, and do not all advance together.
+const READS_AT_ONCE: usize = 2;
+
+/// Bounds the parts that each tenant has on their way to the network.
+pub(super) struct PartBacklog {
+    most_mib: u32,
+    /// One for each tenant that has ever sent such a part, which the gateway's configuration bounds.
+    tenants: Mutex<HashMap<String, TenantLimits>>,
+}
+
+#[derive(Clone)]
+struct TenantLimits {
+    room_mib: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+}
+
+impl PartBacklog {
+    pub(crate) fn new(most_bytes: u64) -> Self {
+        Self { most_mib: mib(most_bytes), tenants: Mutex::default() }
+    }
+
+    /// Waits for room, in the order of arrival. However large the parts, two fit.
+    async fn join(&self, tenant: &str, size_bytes: u64) -> OwnedSemaphorePermit {
+        let wanted = mib(size_bytes).min(self.most_mib / 2).max(1);
+        self.of(tenant).room_mib.acquire_many_owned(wanted).await.expect("it is never closed")
+    }
+
+    /// Waits for a turn to read a part from the spool.
+    pub(crate) async fn turn_to_read(&self, tenant: &str) -> OwnedSemaphorePermit {
+        self.of(tenant).reads.acquire_owned().await.expect("it is never closed")
+    }
+
+    fn of(&self, tenant: &str) -> TenantLimits {
+        let fresh = || TenantLimits {
+            room_mib: Arc::new(Semaphore::new(self.most_mib as usize)),
+            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
+        };
+        lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone()
+    }
+}
+
+impl Writes {
+    /// Saves a part in the background, and returns when its client may send more. If that save fails
+    /// or the gateway stops, the part stays in the spool, and the completion saves it.
+    pub(super) async fn begin_saving_part(self: &Arc<Self>, tenant: &str, part: PartId) {
+        let (has_room, room) = oneshot::channel();
+        let writes = self.clone();
+        let tenant = tenant.to_owned();
+        tokio::spawn(async move {
+            let _room = writes.part_backlog.join(&tenant, part.size_bytes).await;
+            _ = has_room.send(());
+            if let Err(error) = writes.save_part(&tenant, part).await {
+                tracing::info!(%error, upload = %part.upload, part.number, "a part is not saved yet");
+            }
+        });
+        let delay = Duration::from_secs_f64(part.size_bytes as f64 / THROTTLED_RATE);
+        _ = timeout(delay.min(MAX_DELAY), room).await;
+    }
+
+    /// Sees that these parts are saved, and returns their drafts in the same order.
+    pub(super) async fn part_drafts(
+        self: &Arc<Self>,
+        tenant: &str,
+        parts: Vec<PartId>,
+    ) -> Result<Vec<Draft>, Failure> {
+        // A tenant can make a save fail, so all must succeed before any is rewritten at our expense.
+        let saves = stream::iter(parts.clone()).map(|part| self.saved_part(tenant, part).boxed());
+        let claims: Vec<_> = saves.buffered(PARTS_AT_ONCE).try_collect().await?;
+        let drafts = stream::iter(parts.into_iter().zip(claims))
+            .map(|(part, claim)| self.part_draft(tenant, part, claim).boxed());
+        drafts.buffered(PARTS_AT_ONCE).try_collect().await
+    }
+
+    pub(super) async fn saved_part(
+        self: &Arc<Self>,
+        tenant: &str,
+        part: PartId,
+    ) -> Result<Claim, Failure> {
+        if let Some(claim) = self.catalogue.saved_part(part).await? {
+            return Ok(claim);
+        }
+        self.save_part(tenant, part).await?;
+        self.catalogue.saved_part(part).await?.ok_or(Failure::NoSuchUpload)
+    }
+
+    async fn part_draft(&self, tenant: &str, part: PartId, claim: Claim) -> Result<Draft, Failure> {
+        let mut writer = self.archive.bulk_writer(tenant, part.size_bytes);
+        if self.spool.has_part(part, &self.catalogue).await? && !self.is_part_sound(part).await? {
+            let mut spooled = [Staged::of_part(part)];
+            let _pins = self.spool.pin(&mut spooled, &self.catalogue).await?;
+            let [body] = spooled;
+            body.copy_to(&mut writer).await?;
+            return Ok(writer.finish()?);
+        }
+        let receipt = self.catalogue.receipt_unless_ended(claim).await?.ok_or(Failure::Damaged)?;
+        if let Some(draft) = self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
+            return Ok(draft);
+        }
+        // The part is not being proved, or its sectors would not last the file's term.
+        match self.rewrite(&receipt, writer).await {
+            // Nodes that are away look like nodes that have lost it, so the client is told both ways out.
+            Err(Failure::Network(_)) if self.is_shown_lost(&receipt).await => {
+                Err(Failure::PartUnavailable)
+            }
+            rewritten => rewritten,
+        }
+    }
+
+    /// Whether a part is saved, and the network can still give it back.
+    async fn is_part_sound(&self, part: PartId) -> Result<bool, Failure> {
+        let Some(claim) = self.catalogue.saved_part(part).await? else { return Ok(false) };
+        match self.catalogue.receipt_unless_ended(claim).await? {
+            Some(receipt) => self.is_sound(&receipt).await,
+            None => Ok(false),
+        }
+    }
+
+    /// It joins a save of the same part that is under way. The future is boxed, since a completion
+    /// is itself a write.
+    fn save_part(
+        self: &Arc<Self>,
+        tenant: &str,
+        part: PartId,
+    ) -> BoxFuture<'static, Result<(), Failure>> {
+        let writes = self.clone();
+        let write = Write {
+            content: Content::Staged(vec![Staged::of_part(part)]),
+            ..Write::bare(Name::of_part(tenant, &part), Kind::Part(part))
+        };
+        Box::pin(async move {
+            let outcome = writes.write(write, &Authority::default()).await?.outcome().await;
+            let saved =
+                outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
+            // If the network has lost what was saved before, the completion needs this copy.
+            if (saved.is_some() || writes.is_part_sound(part).await.unwrap_or(false))
+                && let Some(file) = writes.catalogue.spooled(part).await?
+            {
+                writes.spool.remove_part(file).await;
+            }
+            Ok(())
+        })
+    }
+}
+
+fn mib(size_bytes: u64) -> u32 {
+    size_bytes.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX)
+}

@@ -1,0 +1,522 @@
+//! The life of one write: take a turn, reserve the price, save, record, charge.
+
+mod backlog;
+mod early_parts;
+mod in_flight;
+mod multipart;
+mod quota;
+mod retries;
+mod settings;
+mod spool;
+mod tags;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use archive::{Archive, Draft, SaveError, Writer};
+use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint};
+use futures::TryStreamExt;
+use metadata::names::{Name, Serial};
+use metadata::{Kind, Metadata, PartId, now_ms};
+use prometheus_client::registry::Registry;
+use protocol::{Credits, DeletionId, Label, Receipt, SectorId, Sha256, Window};
+use tenants::{Authority, Roster};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::backlog::{Backlogs, Queued};
+use self::early_parts::PartBacklog;
+pub use self::in_flight::PendingWrite;
+use self::in_flight::{Completion, Outcome, WritesInFlight};
+use self::quota::Permit;
+use self::settings::{CONTENTION_TIMEOUT, RETRY_INTERVAL};
+use self::spool::{Sender, Spool};
+pub use self::spool::{Staged, Staging};
+use crate::accounts::Accounts;
+use crate::context::{Handles, Options};
+use crate::failure::Failure;
+use crate::reads::Reads;
+use crate::recovery::Recovery;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Long enough to take over from a gateway that has died, and shorter than any client's patience.
+const TAKE_OVER_PATIENCE: Duration = Duration::from_secs(8);
+
+/// A new version of a name.
+pub struct Write {
+    pub name: Name,
+    pub kind: Kind,
+    pub content: Content,
+    pub condition: Option<Condition>,
+    pub basis: Option<Basis>,
+}
+
+pub enum Content {
+    /// It is not a file.
+    None,
+    /// It is a deletion, which its client wants to recognize later.
+    DeletionId(DeletionId),
+    /// A body, or the parts of an upload.
+    Staged(Vec<Staged>),
+    /// The bytes of a saved file.
+    Copy(Box<Receipt>),
+}
+
+/// A write that is ready for its turn.
+struct Priced {
+    intent: Intent,
+    authority: Authority,
+    kind: Kind,
+    content: Content,
+    /// The pieces that a copy shares with its source, or a resent file with its first sending.
+    reused: Option<Vec<Draft>>,
+    place: Permit,
+}
+
+impl Content {
+    /// What its label has as [`Label::sha256`].
+    fn sha256(&self) -> Option<Sha256> {
+        match self {
+            Self::None => None,
+            Self::DeletionId(id) => Some(Sha256(id.0)),
+            Self::Staged(bodies) => bodies.first()?.sha256,
+            Self::Copy(source) => source.claim.entry.label.sha256,
+        }
+    }
+
+    /// The parts that have entries of their own.
+    fn early_parts(&self) -> Vec<PartId> {
+        match self {
+            Self::Staged(bodies) => bodies.iter().filter_map(|body| body.early_part).collect(),
+            Self::None | Self::DeletionId(_) | Self::Copy(_) => Vec::new(),
+        }
+    }
+}
+
+impl Write {
+    /// A write that has no bytes.
+    pub fn bare(name: Name, kind: Kind) -> Self {
+        Self { name, kind, content: Content::None, condition: None, basis: None }
+    }
+
+    /// Equal for a write and its retry. A condition lets one writer win, so two that have the same
+    /// bytes stay apart, unless they complete the same upload, or the client did not set it.
+    fn fingerprint(&self) -> Option<blake3::Hash> {
+        let completes = self.kind.file().is_some_and(|file| file.upload.is_some());
+        let content = match &self.content {
+            Content::None | Content::DeletionId(_) => Vec::new(),
+            Content::Staged(bodies) => bodies.iter().map(|body| body.blake3).collect(),
+            Content::Copy(source) => {
+                source.claim.entry.parts().iter().map(|p| p.checksum).collect()
+            }
+        };
+        (matches!(self.condition, None | Some(Condition::AbsentOrSame)) || completes)
+            .then(|| fingerprint(&self.kind, content))
+    }
+}
+
+/// How long a write may go on being made afresh, while others change its [`Basis`].
+pub struct Contention(Instant);
+
+impl Contention {
+    pub fn begin() -> Self {
+        Self(Instant::now() + CONTENTION_TIMEOUT)
+    }
+
+    /// Pauses before the next attempt, or fails if there is no time for one.
+    pub async fn pause(&self) -> Result<(), Failure> {
+        sleep(RETRY_INTERVAL).await;
+        if Instant::now() < self.0 { Ok(()) } else { Err(Failure::Busy) }
+    }
+}
+
+/// Takes each write from its first byte to its receipt.
+pub struct Writes {
+    archive: Archive,
+    catalogue: Arc<Catalogue>,
+    roster: Arc<Roster>,
+    run: RunId,
+    recovery: Arc<Recovery>,
+    reads: Arc<Reads>,
+    accounts: Arc<Accounts>,
+    in_flight: WritesInFlight,
+    backlogs: Backlogs,
+    part_backlog: PartBacklog,
+    spool: Spool,
+    is_read_only: bool,
+}
+
+impl Writes {
+    pub(crate) fn build(
+        handles: &Handles,
+        recovery: &Arc<Recovery>,
+        reads: &Arc<Reads>,
+        accounts: &Arc<Accounts>,
+        options: &Options,
+        registry: &mut Registry,
+    ) -> io::Result<Self> {
+        let (in_flight, busy_bytes) = (WritesInFlight::default(), handles.archive.busy_bytes());
+        in_flight.register(registry);
+        Ok(Self {
+            archive: handles.archive.clone(),
+            catalogue: handles.catalogue.clone(),
+            roster: handles.roster.clone(),
+            run: handles.run,
+            recovery: recovery.clone(),
+            reads: reads.clone(),
+            accounts: accounts.clone(),
+            in_flight,
+            backlogs: Backlogs::new(busy_bytes, handles.profile.window() / 8),
+            part_backlog: PartBacklog::new(busy_bytes),
+            spool: Spool::open(&options.data_dir, &options.shared_dir)?,
+            is_read_only: options.read_only,
+        })
+    }
+
+    /// Starts a write, or joins the one that it repeats. Dropping this may leave it started.
+    /// Fails with [`Failure::Contended`] if its basis is out of date.
+    pub async fn write(
+        self: &Arc<Self>,
+        write: Write,
+        authority: &Authority,
+    ) -> Result<PendingWrite, Failure> {
+        self.check_level()?;
+        let write = self.price(write, authority.clone()).await?;
+        let ((begun, turn), (completion, outcome)) = (oneshot::channel(), watch::channel(None));
+        let writes = self.clone();
+        tokio::spawn(async move {
+            let turn = writes.take_turn(&write, &completion).await;
+            _ = begun.send(turn.clone().map(|(version, _)| version));
+            if let Ok((version, turn)) = turn {
+                writes.see_through(write, version, turn, completion).await;
+            }
+        });
+        // The task ends early only if the gateway does, and then nothing may be said of the write.
+        let Ok(version) = turn.await else { return std::future::pending().await };
+        Ok(PendingWrite { version: version?, outcome })
+    }
+
+    async fn price(&self, write: Write, authority: Authority) -> Result<Priced, Failure> {
+        let fingerprint = write.fingerprint();
+        let Write { name, kind, content, mut condition, basis } = write;
+        let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
+        let mut unheard =
+            self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
+        if condition.is_some() {
+            self.reads.check_current(&name).await?;
+            // The condition is not to be judged against a file whose term is over.
+            Box::pin(self.reads.version(&name, None)).await?;
+        }
+        if matches!(condition, Some(Condition::AbsentOrSame))
+            && let Some(lost) = Box::pin(self.lost_first_sending(&name, fingerprint)).await?
+        {
+            condition = Some(Condition::Version(lost));
+            unheard = unheard.filter(|(version, _)| *version != lost);
+        }
+        let reused = match &content {
+            Content::Copy(source) => self.reusable(source).await,
+            // Looking for the same bytes takes time, which would tell a write-only key of them.
+            Content::Staged(bodies) if kind.file().is_some_and(|it| it.depositor.is_none()) => {
+                Box::pin(self.saved_already(&name, bodies)).await
+            }
+            Content::Staged(_) | Content::None | Content::DeletionId(_) => None,
+        };
+        // An unread sector may hold a key that seems absent, so its tombstone is never needless.
+        let is_complete = self.catalogue.incomplete().is_none();
+        let upload = kind.ended_upload();
+        let floor = match (&reused, upload) {
+            (Some(_), _) => SectorId(0),
+            (None, None) => self.recovery.floor(),
+            (None, Some(upload)) => {
+                let plan = self.catalogue.upload(&name, upload).await?;
+                plan.map(|plan| plan.floor).unwrap_or_default()
+            }
+        };
+        let charge = match condition {
+            // A tenant with no credit must still be able to close a bucket.
+            Some(Condition::Settings(change)) if change.closes => Credits::ZERO,
+            _ => self.accounts.charge(&name, &kind, reused.as_deref()),
+        };
+        let credit = match kind {
+            // Switching renewal off is one way to free the reserve.
+            Kind::Settings(_) => self.roster.now()?.credit_of(&name.bucket.tenant),
+            _ => Box::pin(self.accounts.credit_above_reserve(&name.bucket.tenant, charge)).await?,
+        };
+        let intent = Intent {
+            run: self.run,
+            unheard: unheard.map(|(version, _)| version),
+            upload,
+            part: kind.part(),
+            deletes_file: kind == Kind::Deletion && !name.key.is_empty() && is_complete,
+            adds_file: kind.file().is_some(),
+            deletes_bucket: kind == Kind::Deletion && name.key.is_empty(),
+            makes_bucket: kind == Kind::Bucket,
+            retags: kind.retagged(),
+            charge,
+            advance: kind.part().map_or(Credits::ZERO, |part| self.accounts.part_price(&part)),
+            credit,
+            floor,
+            name,
+            fingerprint,
+            condition,
+            basis,
+        };
+        Ok(Priced { intent, authority, kind, content, reused, place })
+    }
+
+    /// A client retries at another gateway mostly because the first has died. If the first attempt
+    /// then comes to nothing, this one takes a turn of its own, while its client is still there.
+    async fn take_turn(
+        self: &Arc<Self>,
+        write: &Priced,
+        completion: &Completion,
+    ) -> Result<(Serial, Turn), Failure> {
+        let (version, turn) = self.begin(write, completion).await?;
+        let Turn::Repeat(run) = turn else { return Ok((version, turn)) };
+        self.in_flight.joined.inc();
+        let first_attempt = timeout(TAKE_OVER_PATIENCE, self.clone().follow(version));
+        if run != self.run && matches!(first_attempt.await, Ok(Err(_))) && !completion.is_closed() {
+            return self.begin(write, completion).await;
+        }
+        Ok((version, turn))
+    }
+
+    /// While its client is there, a write waits for those that decide whether its bucket exists, or
+    /// is empty.
+    async fn begin(
+        &self,
+        write: &Priced,
+        completion: &Completion,
+    ) -> Result<(Serial, Turn), Failure> {
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        loop {
+            self.accounts.check_authority(&write.authority)?;
+            let (version, turn) = self.catalogue.begin(write.intent.clone()).await?;
+            match turn {
+                Turn::BucketContended => {}
+                Turn::Outdated => return Err(Failure::Contended),
+                _ => return Ok((version, turn)),
+            }
+            sleep(RETRY_INTERVAL).await;
+            if completion.is_closed() || Instant::now() > deadline {
+                return Ok((version, turn));
+            }
+        }
+    }
+
+    async fn see_through(
+        self: Arc<Self>,
+        write: Priced,
+        version: Serial,
+        turn: Turn,
+        completion: Completion,
+    ) {
+        let outcome = match turn {
+            Turn::Go => {
+                let flight = (write.intent.name.clone(), version, write.intent.fingerprint);
+                return self
+                    .in_flight
+                    .fly(flight, Box::pin(self.save(write, version)), completion)
+                    .await;
+            }
+            Turn::Repeat(_) => tokio::select! {
+                outcome = self.follow(version) => outcome,
+                () = completion.closed() => return,
+            },
+            Turn::Needless => Ok(None),
+            Turn::Contended | Turn::Outdated => Err(Failure::Contended),
+            Turn::BucketContended => Err(Failure::Busy),
+            Turn::NoSuchBucket => Err(Failure::NoSuchBucket),
+            Turn::BucketNotEmpty => Err(Failure::BucketNotEmpty),
+            Turn::NoSuchKey => Err(Failure::NoSuchKey),
+            Turn::NoSuchUpload => Err(Failure::NoSuchUpload),
+            Turn::ConditionFailed => Err(Failure::ConditionFailed),
+            Turn::WouldOverwrite => Err(Failure::WouldOverwrite),
+            Turn::TooLittleCredit => Err(Failure::TooLittleCredit),
+        };
+        completion.send_replace(Some(outcome));
+    }
+
+    async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
+        let Priced { intent, authority, kind, content, reused, place } = write;
+        let Intent { name, charge, upload, part, .. } = intent;
+        // Packing can take minutes. A later time would have `sync` skip an edit made meanwhile.
+        let modified_ms = now_ms();
+        let saved = async {
+            let (tenant, is_part) = (&name.bucket.tenant, part.is_some());
+            let _standing = if is_part { None } else { self.join_backlog(tenant, &content)? };
+            let sha256 = content.sha256();
+            let drafts = match reused {
+                None => Box::pin(self.pack(tenant, content, is_part)).await?,
+                reused => reused,
+            };
+            // This is after the write has its serial, and the last point at which it can be refused.
+            self.accounts.check_authority(&authority)?;
+            let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
+            let label = Metadata { modified_ms, charge, kind, rent }.into_label(name, version);
+            self.save_entry(Label { sha256, ..label }, drafts).await.map(|_| Some(modified_ms))
+        };
+        let outcome = saved.await;
+        match (&outcome, upload) {
+            (Ok(_), Some(upload)) => self.spool.remove_upload(upload).await,
+            (Ok(_), None) => {}
+            (Err(_), _) => self.withdraw(version, place).await,
+        }
+        outcome
+    }
+
+    /// Small bodies need no line, since memory bounds them, and an upload's parts are in already.
+    fn join_backlog(
+        &self,
+        tenant: &str,
+        content: &Content,
+    ) -> Result<Option<Queued<'_>>, SaveError> {
+        let Content::Staged(bodies) = content else { return Ok(None) };
+        match &bodies[..] {
+            [body] if body.is_on_disk() && body.early_part.is_none() => self
+                .backlogs
+                .join(tenant, body.size_bytes, Instant::now())
+                .map(Some)
+                .ok_or(SaveError::Busy),
+            _ => Ok(None),
+        }
+    }
+
+    /// Saves and records an entry, and gives the last window of its term.
+    pub(crate) async fn save_entry(
+        &self,
+        label: Label,
+        drafts: Option<Vec<Draft>>,
+    ) -> Result<Window, Failure> {
+        Ok(self.save_and_record(label, drafts).await?.ends())
+    }
+
+    pub(crate) async fn save_and_record(
+        &self,
+        label: Label,
+        drafts: Option<Vec<Draft>>,
+    ) -> Result<Arc<Receipt>, Failure> {
+        let _unrecorded = self.recovery.begin_save();
+        let receipt = Arc::new(self.archive.save(label, drafts).await?);
+        // The file exists by now, so it is too late to refuse it. The client waits for the disk.
+        while let Err(error) = self.catalogue.record(receipt.clone()).await {
+            tracing::error!(%error, "cannot record a receipt; trying again");
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(receipt)
+    }
+
+    /// A refusal does not wait for a catalogue that is in trouble.
+    pub(crate) async fn withdraw(self: &Arc<Self>, version: Serial, place: Permit) {
+        if self.catalogue.withdraw(version).await.is_err() {
+            let writes = self.clone();
+            tokio::spawn(async move {
+                while writes.catalogue.withdraw(version).await.is_err() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                drop(place);
+            });
+        }
+    }
+
+    async fn pack(
+        self: &Arc<Self>,
+        tenant: &str,
+        content: Content,
+        is_part: bool,
+    ) -> Result<Option<Vec<Draft>>, Failure> {
+        let early_parts = content.early_parts();
+        let mut bodies = match content {
+            Content::None | Content::DeletionId(_) => return Ok(None),
+            Content::Staged(bodies) => bodies,
+            Content::Copy(source) => {
+                let writer = self.archive.writer(tenant, source.claim.entry.size_bytes())?;
+                return Ok(Some(vec![self.rewrite(&source, writer).await?]));
+            }
+        };
+        let _pins = self.spool.pin(&mut bodies, &self.catalogue).await?;
+        let _turn = if is_part { Some(self.part_backlog.turn_to_read(tenant).await) } else { None };
+        // These can fail at the tenant's will, so nothing that it has yet to pay for is sent before.
+        let is_under_way = is_part || !early_parts.is_empty();
+        let mut early_drafts = self.part_drafts(tenant, early_parts).await?.into_iter();
+        let mut drafts = Vec::new();
+        for body in bodies {
+            if body.early_part.is_some() {
+                drafts.extend(early_drafts.next());
+                continue;
+            }
+            // On the disk it costs no memory to wait, and only a file's first bytes are turned away.
+            let mut writer = if is_under_way || !drafts.is_empty() {
+                self.archive.bulk_writer(tenant, body.size_bytes)
+            } else {
+                match self.archive.writer(tenant, body.size_bytes) {
+                    Err(SaveError::Busy) if body.is_on_disk() => {
+                        self.archive.next_writer(tenant, body.size_bytes).await
+                    }
+                    writer => writer?,
+                }
+            };
+            body.copy_to(&mut writer).await?;
+            drafts.push(writer.finish()?);
+        }
+        Ok(Some(drafts))
+    }
+
+    /// Reads saved bytes from the nodes, and writes them as new pieces.
+    async fn rewrite(&self, source: &Receipt, mut writer: Writer) -> Result<Draft, Failure> {
+        self.reads.prepare_to_read(&source.claim).await?;
+        let all = 0..source.claim.entry.size_bytes();
+        let mut bytes = Box::pin(self.archive.reader().read(&source.claim, all));
+        while let Some(bytes) = bytes.try_next().await? {
+            writer.write(&bytes).await?;
+        }
+        Ok(writer.finish()?)
+    }
+
+    /// Makes room for a file's body, unless it is plain already that the tenant cannot pay.
+    pub async fn stage(
+        &self,
+        name: &Name,
+        size_bytes: u64,
+        authority: &Authority,
+    ) -> Result<Staging, Failure> {
+        let tenant = &name.bucket.tenant;
+        // A retry is paid for already.
+        if !self.accounts.can_pay(tenant, size_bytes).await?
+            && self.in_flight.unheard(name).is_none()
+            && !self.catalogue.is_being_written(name).await?
+        {
+            return Err(Failure::TooLittleCredit);
+        }
+        self.spool.stage(Sender { tenant, authority }, size_bytes).await
+    }
+
+    /// Waits until no write is in flight, even one whose client has gone.
+    pub async fn until_idle(&self) {
+        self.in_flight.until_none().await;
+    }
+
+    /// Waits for the writes that are now in flight, at any gateway, to keys with this prefix.
+    pub async fn await_writes_under(&self, prefix: &Name) -> Result<(), Failure> {
+        // A read-only gateway settles none.
+        if self.is_read_only {
+            return Ok(());
+        }
+        let deadline = Instant::now() + settings::CONTENTION_TIMEOUT;
+        let mut last = self.catalogue.last_write_under(prefix, None).await?;
+        while last.is_some() {
+            if Instant::now() > deadline {
+                return Err(Failure::Busy);
+            }
+            tokio::time::sleep(settings::RETRY_INTERVAL).await;
+            last = self.catalogue.last_write_under(prefix, last).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_level(&self) -> Result<(), Failure> {
+        let behind = || Failure::Network("the gateway is catching up with the network".into());
+        (!self.catalogue.is_doubting()).then_some(()).ok_or_else(behind)
+    }
+}

@@ -1,0 +1,159 @@
+//! Multipart uploads. A part is acknowledged once it is synced to the shared spool. The network sees
+//! the parts of a small upload only at its completion, and [most others](super::early_parts) at once.
+
+use std::sync::Arc;
+
+use catalogue::{Added, Part, Plan};
+use metadata::names::{Name, Serial};
+use metadata::{Kind, PartId, is_early, now_ms};
+use protocol::SectorId;
+use tenants::Authority;
+
+use super::spool::{Sender, Staged, Staging};
+use super::{Write, Writes};
+use crate::failure::Failure;
+
+const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
+/// A tenant may abort this many uploads more than all its credit would ever have bought empty files.
+const SPARE_ABORTS: u64 = 8;
+const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
+
+impl Writes {
+    pub async fn begin_upload(
+        &self,
+        name: Name,
+        plan: Plan,
+        authority: &Authority,
+    ) -> Result<Serial, Failure> {
+        self.check_level()?;
+        let (uploads, _) = self.catalogue.unfinished(name.bucket.tenant.clone()).await?;
+        if uploads >= authority.share_of(MAX_UPLOADS_PER_TENANT) {
+            return Err(Failure::NoRoom);
+        }
+        // Any upload may end in an abort, which takes an entry at our expense.
+        let aborts = self.catalogue.aborts(name.bucket.tenant.clone()).await?;
+        let credit = self.roster.now()?.credit_of(&name.bucket.tenant);
+        let allowed = credit.0.checked_div(self.accounts.file_price(0).0).unwrap_or(u64::MAX);
+        if aborts + uploads >= allowed.saturating_add(SPARE_ABORTS) {
+            return Err(Failure::TooLittleCredit);
+        }
+        Ok(self.catalogue.add_upload(name, plan).await?)
+    }
+
+    /// For a new upload's plan: none of its parts will be in a sector before this.
+    pub fn floor(&self) -> SectorId {
+        self.recovery.floor()
+    }
+
+    /// Makes room for a part, unless it is plain already that the tenant cannot pay for its upload.
+    pub async fn stage_part(
+        &self,
+        name: &Name,
+        (upload, number): (Serial, i32),
+        size_bytes: u64,
+        authority: &Authority,
+    ) -> Result<Staging, Failure> {
+        let tenant = &name.bucket.tenant;
+        let other_bytes = self.catalogue.size_of_other_parts(upload, number).await?;
+        if !self.accounts.can_pay(tenant, other_bytes.saturating_add(size_bytes)).await? {
+            // A file that is sent again may turn out to cost only as much as a copy.
+            let may_be_resent =
+                self.recent_version(name).await.is_some_and(|it| it.file().is_some());
+            if !may_be_resent || !self.accounts.can_pay(tenant, size_bytes).await? {
+                return Err(Failure::TooLittleCredit);
+            }
+        }
+        let (_, kept_bytes) = self.catalogue.unfinished(tenant.clone()).await?;
+        self.spool.stage_part(Sender { tenant, authority }, size_bytes, kept_bytes).await
+    }
+
+    /// It goes on if its client hangs up, or it would leave files in the spool that nothing counts.
+    pub async fn add_part(
+        self: &Arc<Self>,
+        name: &Name,
+        (upload, number): (Serial, i32),
+        part: Part,
+        body: Staged,
+        authority: &Authority,
+    ) -> Result<(), Failure> {
+        let place = self.in_flight.place_for(&name.bucket.tenant, authority)?;
+        let (writes, name, id) = (self.clone(), name.clone(), part.id(upload, number));
+        let adding = tokio::spawn(async move {
+            writes.keep_part(id, part, body).await?;
+            drop(place);
+            let is_saved = async || matches!(writes.catalogue.saved_part(id).await, Ok(Some(_)));
+            if is_early(&id) && (!writes.seems_resent(&name, &id).await || is_saved().await) {
+                writes.begin_saving_part(&name.bucket.tenant, id).await;
+            }
+            Ok(())
+        });
+        // The task ends early only if the gateway does, and then nothing may be said of the part.
+        let Ok(outcome) = adding.await else { return std::future::pending().await };
+        outcome
+    }
+
+    /// The file is durable before the catalogue names it.
+    async fn keep_part(&self, id: PartId, part: Part, body: Staged) -> Result<(), Failure> {
+        let (file, _room) = self.spool.keep(body, id).await?;
+        match self.catalogue.add_part(part, file).await? {
+            Added::Done { replaced: None } => {}
+            Added::Done { replaced: Some(replaced) } => self.spool.remove_part(replaced).await,
+            Added::BeingCompleted => {
+                self.spool.remove_part(file).await;
+                return Err(Failure::BeingCompleted);
+            }
+            Added::NoSuchUpload => {
+                self.spool.remove_upload(id.upload).await;
+                return Err(Failure::NoSuchUpload);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn part_body(&self, upload: Serial, number: i32, part: &Part) -> Staged {
+        let id = part.id(upload, number);
+        let mut body = Staged::of_part(id);
+        body.early_part = Some(id).filter(is_early);
+        body
+    }
+
+    /// Whether a sector that has not been read may hold this upload's completion.
+    pub fn may_be_completed_unseen(&self, upload: Serial) -> bool {
+        self.catalogue.incomplete().is_some_and(|incomplete| incomplete.may_supersede(upload))
+    }
+
+    /// An abort is saved on the network, so that no old disk can undo it. It takes its turn as a
+    /// completion does, so exactly one of the two wins.
+    pub async fn abort_upload(
+        self: &Arc<Self>,
+        tenant: &str,
+        upload: Serial,
+        authority: &Authority,
+    ) -> Result<(), Failure> {
+        if self.may_be_completed_unseen(upload) {
+            return Err(Failure::Incomplete);
+        }
+        let write = Write::bare(Name::of_abort(tenant, upload), Kind::Abort(upload));
+        match self.write(write, authority).await?.outcome().await {
+            Some(Err(Failure::Contended)) => Err(Failure::BeingCompleted),
+            Some(outcome) => outcome.map(drop),
+            // The gateway is stopping, and nothing may be said.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Ends uploads that were abandoned, and removes the parts that a crash left without one.
+    pub(crate) async fn sweep_uploads(&self) -> Result<(), Failure> {
+        // Folders are listed first, so that a new upload is never taken for one that is over.
+        let folders = self.spool.uploads().await?;
+        let live = self.catalogue.expire_uploads(now_ms() - UPLOAD_LIFE_MS).await?;
+        for upload in folders.into_iter().filter(|upload| live.binary_search(upload).is_err()) {
+            self.spool.remove_upload(upload).await;
+        }
+        Ok(self.catalogue.forget_saved_parts().await?)
+    }
+
+    pub async fn note_basis(&self, upload: Serial, version: Serial) -> Result<(), Failure> {
+        Ok(self.catalogue.note_basis(upload, version).await?)
+    }
+}

@@ -1,0 +1,143 @@
+//! A file that is sent again after it was saved, because its answer was lost on the way, or with
+//! the gateway. That is a write of its own, with its own receipt, but it is priced as a copy.
+
+use std::time::Duration;
+
+use archive::Draft;
+use catalogue::{Version, fingerprint_of};
+use client::health::{Footprint, HealthChecker, HealthError};
+use futures::{Stream, TryStreamExt};
+use metadata::names::{Name, Serial};
+use metadata::{PartId, now_ms};
+use protocol::Receipt;
+use tokio::time::timeout;
+
+use super::Writes;
+use super::spool::Staged;
+use crate::failure::Failure;
+
+/// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
+const RECENT_MS: i64 = 3600 * 1000;
+/// How long the check of a saved file may wait for the ledger, or for a node's first bytes.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+/// The slowest that its bytes may then be read back, in bytes a second. Hundreds of uploads may share
+/// a slow link, and sending one again would take three times its bytes.
+const SLOW_READ_RATE: f64 = 16e3;
+
+impl Writes {
+    /// A saved file's pieces, for a new version to share, unless the ledger shows that they are not
+    /// kept. This is the test by which `put` decides to send a file again. If the whole network
+    /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
+    pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
+        let drafts = self.archive.reuse(receipt).await?;
+        (!self.is_shown_lost(receipt).await).then_some(drafts)
+    }
+
+    /// Whether the ledger shows that some piece of a saved file is not kept.
+    pub(super) async fn is_shown_lost(&self, receipt: &Receipt) -> bool {
+        let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
+        let is_kept = Box::pin(health.is_kept(&Footprint::of(receipt))).await;
+        matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))
+    }
+
+    /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
+    /// read back first: a lab that sends a file again because it cannot read it must get new ones.
+    pub(super) async fn saved_already(&self, name: &Name, bodies: &[Staged]) -> Option<Vec<Draft>> {
+        let newest = self.recent_version(name).await?;
+        let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
+        if !saved.eq(bodies.iter().map(|body| body.blake3)) {
+            return None;
+        }
+        let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
+        let drafts = self.reusable(&receipt).await?;
+        self.can_read(&receipt).await.then_some(drafts)
+    }
+
+    /// The key's newest version, if the write with this fingerprint made it and the network no longer
+    /// keeps it. A write-only key's retry must then save it again.
+    pub(super) async fn lost_first_sending(
+        &self,
+        name: &Name,
+        fingerprint: Option<blake3::Hash>,
+    ) -> Result<Option<Serial>, Failure> {
+        let Some(newest) = self.catalogue.version(name, None).await? else { return Ok(None) };
+        if Some(fingerprint_of(&newest.claim)?) != fingerprint {
+            return Ok(None);
+        }
+        let receipt = self.catalogue.receipt(newest.claim).await?;
+        Ok((!self.is_sound(&receipt).await?).then_some(newest.id))
+    }
+
+    /// Whether the ledger has a saved file, and its nodes can give it back.
+    pub(super) async fn is_sound(&self, receipt: &Receipt) -> Result<bool, Failure> {
+        let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
+        match Box::pin(health.is_kept(&Footprint::of(receipt))).await {
+            Ok(true) | Err(HealthError::NotProving(_)) => Ok(self.can_read(receipt).await),
+            Ok(false) | Err(HealthError::Unlisted(_)) => Ok(false),
+            Err(unknown) => Err(Failure::Network(unknown.to_string())),
+        }
+    }
+
+    async fn can_read(&self, receipt: &Receipt) -> bool {
+        let size_bytes = receipt.claim.entry.size_bytes();
+        let bytes = self.archive.reader().read(&receipt.claim, 0..size_bytes);
+        all_arrives(Box::pin(bytes), size_bytes).await
+    }
+
+    /// Whether the key's newest version has this very part. It then waits in the spool, since the
+    /// whole file may turn out to be saved already.
+    pub(super) async fn seems_resent(&self, name: &Name, part: &PartId) -> bool {
+        let Some(newest) = self.recent_version(name).await else { return false };
+        // Whether the part is charged now would tell a write-only key that it has guessed right.
+        let plan = self.catalogue.upload(name, part.upload).await.ok().flatten();
+        if plan.is_none_or(|plan| plan.depositor.is_some()) {
+            return false;
+        }
+        // The numbers of an upload's parts can have gaps, which a saved file does not record.
+        let mut saved = newest.claim.entry.parts().iter().take(part.number as usize);
+        saved.any(|saved| saved.checksum == part.blake3)
+    }
+
+    pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
+        let newest = self.catalogue.version(name, None).await.ok()??;
+        (now_ms() - newest.metadata.modified_ms < RECENT_MS).then_some(newest)
+    }
+}
+
+/// Whether a read begins at once, and ends well in the time that a slow link needs.
+async fn all_arrives<T, E>(
+    mut bytes: impl Stream<Item = Result<T, E>> + Unpin,
+    size_bytes: u64,
+) -> bool {
+    match timeout(CHECK_TIMEOUT, bytes.try_next()).await {
+        Ok(Ok(Some(_))) => {}
+        Ok(Ok(None)) => return true,
+        _ => return false,
+    }
+    let allowed = CHECK_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOW_READ_RATE);
+    matches!(timeout(allowed, bytes.try_for_each(async |_| Ok(()))).await, Ok(Ok(())))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// A read of 100 MB, whose slices come after these pauses.
+    async fn arrives_after(pauses_s: &[u64]) -> bool {
+        let slices = stream::iter(pauses_s).then(async |&pause_s| {
+            sleep(Duration::from_secs(pause_s)).await;
+            Ok::<_, ()>(())
+        });
+        all_arrives(Box::pin(slices), 100_000_000).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saved_file_may_be_read_back_over_a_slow_link_but_not_for_ever() {
+        assert!(arrives_after(&[1, 20, 20, 20]).await);
+        assert!(!arrives_after(&[9]).await);
+        assert!(!arrives_after(&[1, 7000]).await);
+    }
+}

@@ -1,0 +1,260 @@
+//! Who may do what. Every request passes [`Api::authorize`] after `s3s` has checked its signature,
+//! if it has one, and before any of its body is read. Its key is checked again after each wait whose
+//! length the client decides, and when its write takes effect.
+//!
+//! An operation learns its tenant only from the [`Caller`] that this leaves in the request, and
+//! finds buckets only through [`Api::bucket`], which keeps a copy's source within the scope too.
+
+mod anonymous;
+mod logging;
+mod operations;
+mod refusals;
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use hyper::header::ORIGIN;
+use hyper::http::Extensions;
+use hyper::{HeaderMap, Method, Uri};
+use jiff::Timestamp;
+use metadata::names::Bucket;
+use metadata::settings::CorsRule;
+use objects::{Condition, Failure};
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::path::S3Path;
+use s3s::{S3Request, S3Result, s3_error};
+use tenants::{Access, Authority, Scope};
+
+pub(super) use self::anonymous::AnonymousLimits;
+use self::anonymous::PublicRead;
+use self::operations::Need;
+pub(super) use self::refusals::Refusals;
+use super::body::Progress;
+use super::pace::Pace;
+use super::signed::Sent;
+use super::{Api, acl, documents, grammar, headers};
+use crate::AccessRecord;
+
+/// What is found out about one request on its way in, and is needed on its way out.
+pub(super) struct Visit {
+    pub(super) id: u64,
+    arrived: Timestamp,
+    address: IpAddr,
+    pace: Arc<Pace>,
+    /// The tenant in whose access log it belongs, and its line there.
+    record: OnceLock<(String, AccessRecord)>,
+    /// It is set only once the request is allowed.
+    caller: OnceLock<Caller>,
+    public_read: OnceLock<PublicRead>,
+    cors: OnceLock<Vec<CorsRule>>,
+    is_refused: AtomicBool,
+}
+
+/// On whose data a request acts, and within what limits.
+pub(super) struct Caller {
+    pub(super) tenant: String,
+    pub(super) scope: Scope,
+    pub(super) key_id: Option<String>,
+    pub(super) authority: Authority,
+    pub(super) pace: Arc<Pace>,
+}
+
+/// A request whose signature, if it has one, is good.
+pub(super) struct Attempt<'a> {
+    pub(super) operation: &'a str,
+    pub(super) key_id: Option<&'a str>,
+    pub(super) method: &'a Method,
+    pub(super) path: &'a S3Path,
+    pub(super) uri: &'a Uri,
+    pub(super) headers: &'a HeaderMap,
+}
+
+#[async_trait::async_trait]
+impl S3Access for Api {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
+        let visit = Visit::of(request.extensions_mut())?.clone();
+        let sent = Sent::of(request.extensions_mut())?.clone();
+        let attempt = Attempt::of(request, &sent);
+        let caller = self.authorize(&attempt, &visit).await?;
+        let has_file = matches!(attempt.operation, "PutObject" | "UploadPart");
+        // Anonymous readers have limits of their own, and take nothing of the tenant's.
+        if !caller.is_anonymous() {
+            let size_bytes = documents::size_bytes(attempt.operation, attempt.headers);
+            self.make_room(caller, size_bytes, request.extensions_mut()).await?;
+        }
+        if let Some(progress) = request.extensions_mut().get::<Arc<Progress>>().filter(|_| has_file)
+        {
+            progress.keep_no_copy();
+        }
+        Ok(())
+    }
+}
+
+impl Api {
+    pub(super) async fn authorize<'v>(
+        &self,
+        attempt: &Attempt<'_>,
+        visit: &'v Visit,
+    ) -> S3Result<&'v Caller> {
+        let caller = match attempt.key_id {
+            Some(key_id) => Box::pin(self.admit_key(key_id, attempt, visit)).await?,
+            None => Box::pin(self.admit_anonymous(attempt, visit)).await?,
+        };
+        if visit.is_refused.load(Ordering::Relaxed) {
+            return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
+        }
+        if !attempt.method.is_safe() {
+            self.log_start(visit).await;
+        }
+        Ok(visit.caller.get_or_init(|| caller))
+    }
+
+    async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
+        let tenants = self.store.roster.now().map_err(Failure::from)?;
+        let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
+        let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
+        let authority = Authority::of(id, holder);
+        let caller =
+            Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };
+        let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
+        // The owner's log must not show another tenant's key.
+        let is_for_another = match &bucket {
+            Ok(Some(own)) => self.is_for_another_tenant(own, attempt, visit).await,
+            _ => Ok(false),
+        };
+        if let Ok(true) = is_for_another {
+            return self.admit_anonymous(&Attempt { key_id: None, ..*attempt }, visit).await;
+        }
+        visit.attribute(&caller.tenant, attempt);
+        let bucket = is_for_another.and(bucket)?;
+        if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
+            _ = visit.cors.set(self.store.reads.settings(bucket).await?.cors);
+        }
+        let operation = attempt.operation;
+        let unknown = || match attempt.path {
+            S3Path::Root => s3_error!(NotImplemented, "name the bucket in the path, not the host"),
+            _ => s3_error!(NotImplemented, "{operation} is not supported"),
+        };
+        if !attempt.need().ok_or_else(unknown)?.is_met_by(&caller.scope) {
+            let scope = &caller.scope;
+            return Err(s3_error!(
+                AccessDenied,
+                "this access key is {scope}, which does not allow this {operation} request"
+            ));
+        }
+        grammar::check(attempt)?;
+        // A key reaches only its own tenant's buckets, and an owner's id is that tenant's name.
+        for name in grammar::EXPECTED_OWNERS.split(' ') {
+            if headers::text(attempt.headers, name).is_some_and(|it| it != caller.tenant) {
+                return Err(s3_error!(AccessDenied, "{name} is not the id of the bucket's owner"));
+            }
+        }
+        if let (Some(bucket), Some(key)) = (bucket, attempt.path.get_object_key())
+            && matches!(*attempt.method, Method::PUT | Method::POST)
+            && let Some(wanted) = acl::canned(attempt.uri, attempt.headers)
+        {
+            self.check_file_acl(&bucket.key(key), wanted, false).await?;
+        }
+        Ok(caller)
+    }
+}
+
+impl<'a> Attempt<'a> {
+    pub(super) fn new(
+        operation: &'a str,
+        method: &'a Method,
+        path: &'a S3Path,
+        sent: &'a Sent,
+    ) -> Self {
+        let Sent { key_id, uri, headers, .. } = sent;
+        Self { operation, key_id: key_id.as_deref(), method, path, uri, headers }
+    }
+
+    fn of(request: &'a S3AccessContext<'_>, sent: &'a Sent) -> Self {
+        Self::new(request.s3_op().name(), request.method(), request.s3_path(), sent)
+    }
+
+    /// Two kinds of upload do more than add something.
+    fn need(&self) -> Option<Need> {
+        let need = Need::of(self.operation)?;
+        let opens_bucket = self.operation == "CreateBucket"
+            && acl::canned(self.uri, self.headers) == Some(acl::Acl::PublicRead);
+        // A condition on an ETag tells whether a guess at a file's contents is right.
+        let tests_etag = self.headers.contains_key("if-match")
+            || self.headers.get_all("if-none-match").iter().any(|etag| etag != "*");
+        Some(match need {
+            Need::Upload if opens_bucket => Need::Administer,
+            Need::Upload if tests_etag => Need::Modify,
+            need => need,
+        })
+    }
+}
+
+impl Visit {
+    pub(super) fn new(address: IpAddr, pace: Arc<Pace>) -> Arc<Self> {
+        let (id, arrived) = (rand::random(), Timestamp::now());
+        let (record, caller, public_read, cors, is_refused) = Default::default();
+        Arc::new(Self { id, arrived, address, pace, record, caller, public_read, cors, is_refused })
+    }
+
+    pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
+        request.get().ok_or_else(|| s3_error!(InternalError, "the request bypassed the server"))
+    }
+
+    /// For a request whose signature does not cover all of it. It is checked only to be logged.
+    pub(super) fn refuse(&self) {
+        self.is_refused.store(true, Ordering::Relaxed);
+    }
+
+    /// The CORS rules of the request's bucket, if it got as far as naming one.
+    pub(super) fn cors_rules(&self) -> &[CorsRule] {
+        self.cors.get().map_or(&[], Vec::as_slice)
+    }
+}
+
+/// On whose word a request's writes are made.
+pub(super) fn authority<T>(request: &S3Request<T>) -> S3Result<&Authority> {
+    Ok(&Caller::of(&request.extensions)?.authority)
+}
+
+impl Caller {
+    pub(super) fn is_anonymous(&self) -> bool {
+        self.key_id.is_none()
+    }
+
+    pub(super) fn of(request: &Extensions) -> S3Result<&Self> {
+        let caller = Visit::of(request)?.caller.get();
+        caller.ok_or_else(|| s3_error!(AccessDenied, "the request was not authorized"))
+    }
+
+    pub(super) fn sees_credit(&self) -> bool {
+        Need::Quote.is_met_by(&self.scope)
+    }
+
+    /// The id of its key, if that is write-only. Such a key can add files, and can neither change
+    /// nor learn of what others have sent.
+    pub(super) fn depositor(&self) -> Option<String> {
+        self.key_id.clone().filter(|_| self.scope.access == Access::WriteOnly)
+    }
+
+    /// For an upload that states none. A version that is overwritten is no longer renewed, so
+    /// overwriting it would destroy it in the end.
+    pub(super) fn implied_condition(&self) -> Option<Condition> {
+        self.depositor().map(|_| Condition::AbsentOrSame)
+    }
+
+    /// Upload ids can be guessed, and a completion's answer would confirm a guess at the parts.
+    pub(super) fn may_touch_upload_of(&self, depositor: Option<&str>) -> bool {
+        self.depositor().is_none_or(|own| Some(own.as_str()) == depositor)
+    }
+
+    /// The tenant's bucket of this name, whether or not it exists.
+    pub(super) fn bucket(&self, name: &str) -> S3Result<Bucket> {
+        if !self.scope.reaches(name) {
+            let scope = &self.scope;
+            return Err(s3_error!(AccessDenied, "this access key is {scope}, not for {name}"));
+        }
+        Ok(Bucket { tenant: self.tenant.clone(), name: name.into() })
+    }
+}

@@ -1,0 +1,97 @@
+//! What each operation needs of its caller. This is the only place where that is decided, and an
+//! operation that is not listed here is refused to everyone.
+
+use metadata::settings::Aspect;
+use tenants::{Access, Scope};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// To learn that a bucket exists, which clients do before anything else.
+    Probe,
+    /// To read a file, its tags or its ACL.
+    Read(Aspect),
+    /// To list the files that a bucket has now.
+    List,
+    /// To read anything else about a bucket or a file. This is never public.
+    Inspect,
+    /// To add a file, or an empty private bucket.
+    Upload,
+    /// To copy, delete or alter a file.
+    Modify,
+    /// To see prices and the balance.
+    Quote,
+    /// To decide who can reach a bucket, or how long it lasts, or to see who has reached it.
+    Administer,
+}
+
+impl Need {
+    /// Takes the name that S3 gives an operation, or that `additions` gives one of ours.
+    pub(super) fn of(operation: &str) -> Option<Self> {
+        Some(match operation {
+            "HeadBucket" | "GetBucketLocation" => Self::Probe,
+            "GetObject" | "HeadObject" => Self::Read(Aspect::Contents),
+            "GetObjectTagging" => Self::Read(Aspect::Tags),
+            "GetObjectAcl" => Self::Read(Aspect::Acl),
+            "ListObjects" | "ListObjectsV2" => Self::List,
+            "ListBuckets"
+            | "ListObjectVersions"
+            | "ListMultipartUploads"
+            | "ListParts"
+            | "GetObjectAttributes"
+            | "GetBucketAcl"
+            | "GetBucketCors"
+            | "GetBucketLifecycleConfiguration"
+            | "GetBucketPolicy"
+            | "GetBucketPolicyStatus"
+            | "GetBucketTagging"
+            | "GetBucketVersioning"
+            | "GetDeletions"
+            | "GetRenewal"
+            | "ListEnds"
+            | "Overview"
+            | "GetReceipt" => Self::Inspect,
+            "CreateBucket"
+            | "PutObject"
+            | "CreateMultipartUpload"
+            | "UploadPart"
+            | "CompleteMultipartUpload"
+            | "AbortMultipartUpload" => Self::Upload,
+            "CopyObject"
+            | "UploadPartCopy"
+            | "DeleteObject"
+            | "DeleteObjects"
+            | "PutObjectAcl"
+            | "PutObjectTagging"
+            | "DeleteObjectTagging" => Self::Modify,
+            "Quote" => Self::Quote,
+            "DeleteBucket"
+            | "GetAccessLog"
+            | "PutBucketAcl"
+            | "PutBucketCors"
+            | "DeleteBucketCors"
+            | "PutBucketLifecycleConfiguration"
+            | "DeleteBucketLifecycle"
+            | "PutBucketPolicy"
+            | "DeleteBucketPolicy"
+            | "PutBucketTagging"
+            | "DeleteBucketTagging"
+            | "PutRenewal"
+            | "Renew"
+            | "PutBucketVersioning" => Self::Administer,
+            _ => return None,
+        })
+    }
+
+    /// Whether a key may do this in a bucket that it reaches.
+    pub(super) fn is_met_by(self, scope: &Scope) -> bool {
+        match self {
+            Self::Probe => true,
+            Self::Read(_) | Self::List | Self::Inspect => scope.access != Access::WriteOnly,
+            Self::Upload => scope.access != Access::ReadOnly,
+            Self::Modify => scope.access == Access::ReadWrite,
+            // The balance is the whole tenant's, but a key that can spend it can find it out.
+            Self::Quote => scope.access != Access::ReadOnly || scope.bucket.is_none(),
+            Self::Administer => scope.is_unlimited(),
+        }
+    }
+}

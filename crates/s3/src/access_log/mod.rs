@@ -1,0 +1,255 @@
+//! The access log: who wrote, deleted and read what, as one line of JSON for each request.
+//!
+//! It is kept in files and not in the catalogue, so that a read never waits for the catalogue's
+//! writer, and a rebuild loses nothing. Each gateway appends to files of its own, named
+//! `{signed,anonymous}/TENANT/START-SIGNER-RANDOM.jsonl`, and any gateway reads them all.
+//! SIGNER is a hash of the access key's id, so that each key's lines can be pruned on their own.
+//!
+//! A line is in its file before the request is answered, and is synced within about a second.
+
+mod retention;
+
+use std::collections::HashMap;
+use std::fs::{DirBuilder, File};
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use daemon::lock;
+use futures::{Stream, StreamExt, stream};
+use jiff::Timestamp;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+const DEFAULT_MAX_BYTES: u64 = 4 << 30;
+/// A file takes no more lines once it is this old, or this large.
+const FILE_SPAN_S: i64 = 3600;
+const FILE_BYTES: u64 = 4 << 20;
+/// A request goes ahead without its line, rather than wait longer for a disk that is in trouble.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One line of a tenant's access log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRecord {
+    /// When the request arrived.
+    pub time: Timestamp,
+    /// The `x-amz-request-id` of its answer.
+    pub request_id: String,
+    /// The access key that signed it, unless it was anonymous.
+    pub key_id: Option<String>,
+    /// Where its connection came from.
+    pub address: IpAddr,
+    /// S3's name for it, such as `GetObject`.
+    pub operation: String,
+    /// The bucket that it named.
+    pub bucket: Option<String>,
+    /// The key that it named. A batch delete has a further line for each of its keys.
+    pub key: Option<String>,
+    /// The version that it read or made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_id: Option<String>,
+    /// What a copy was made from, as `bucket/key`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+    /// The bytes that were served, if not the whole file.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub range: Option<String>,
+    /// The HTTP status. A request that changes something is first logged without one, since the
+    /// change can take effect even if the client hangs up or the gateway dies.
+    pub status: Option<u16>,
+}
+
+/// Anonymous requests have files, room and a queue of their own, so that a flood of them can neither
+/// delay nor push out the lines of signed ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Class {
+    Signed,
+    Anonymous,
+}
+
+/// The tenants' logs of requests.
+pub struct AccessLog {
+    folder: PathBuf,
+    max_bytes: u64,
+    files: Mutex<Files>,
+    /// One for each class.
+    turns: [Arc<Semaphore>; 2],
+    lost: Counter,
+}
+
+#[derive(Default)]
+struct Files {
+    open: HashMap<Author, OpenFile>,
+    unsynced: Vec<Arc<File>>,
+    /// When the folder was last pruned, and how much we have added since.
+    pruned_s: i64,
+    added_bytes: u64,
+}
+
+/// Whose lines share a file.
+#[derive(PartialEq, Eq, Hash)]
+struct Author {
+    class: Class,
+    tenant: String,
+    signer: String,
+}
+
+struct OpenFile {
+    file: Arc<File>,
+    start_s: i64,
+    size_bytes: u64,
+    /// Whether a write failed, and may have left half a line.
+    is_torn: bool,
+}
+
+impl AccessLog {
+    /// The logs in `folder` may take `max_bytes` together, if not the default.
+    pub fn new(folder: PathBuf, max_bytes: Option<u64>, registry: &mut Registry) -> Arc<Self> {
+        let help = "Lines that could not be written to the access log in time";
+        Arc::new(Self {
+            folder,
+            max_bytes: max_bytes.unwrap_or(DEFAULT_MAX_BYTES),
+            files: Mutex::default(),
+            turns: [(); 2].map(|()| Arc::new(Semaphore::new(2))),
+            lost: daemon::registered(registry, "access_log_lost_lines", help, Counter::default()),
+        })
+    }
+
+    /// Adds the lines of one request.
+    pub(crate) async fn append(self: &Arc<Self>, tenant: &str, records: &[AccessRecord]) {
+        let Some(first) = records.first() else { return };
+        let class = if first.key_id.is_some() { Class::Signed } else { Class::Anonymous };
+        let key_hash = blake3::hash(first.key_id.as_deref().unwrap_or_default().as_bytes());
+        let signer = key_hash.to_hex()[..16].to_owned();
+        let (log, author) = (self.clone(), Author { class, tenant: tenant.into(), signer });
+        let append = async {
+            let mut lines = Vec::new();
+            for record in records {
+                serde_json::to_writer(&mut lines, record)?;
+                lines.push(b'\n');
+            }
+            let turn = self.turns[class as usize].clone().acquire_owned().await;
+            let write = move || {
+                let _turn = turn;
+                log.write(author, &lines)
+            };
+            daemon::blocking(write).await
+        };
+        let late = |_| Err(io::ErrorKind::TimedOut.into());
+        if let Err(error) = timeout(APPEND_TIMEOUT, append).await.unwrap_or_else(late)
+            && self.lost.inc_by(records.len() as u64) == 0
+        {
+            let folder = self.folder.display();
+            tracing::error!(%error, %folder, "cannot write the access log; serving without it");
+        }
+    }
+
+    /// A tenant's lines from a time on, file by file, so only roughly in order.
+    pub(crate) async fn read(
+        &self,
+        tenant: &str,
+        since: Timestamp,
+    ) -> io::Result<impl Stream<Item = io::Result<Bytes>> + Send + use<>> {
+        let folders = [Class::Signed, Class::Anonymous].map(|it| self.folder_of(it).join(tenant));
+        let list = move || {
+            let mut files = retention::files_in(&folders[0])?;
+            files.extend(retention::files_in(&folders[1])?);
+            files.retain(|file| file.start_s + FILE_SPAN_S >= since.as_second());
+            files.sort();
+            io::Result::Ok(files)
+        };
+        let files = stream::iter(daemon::blocking(list).await?);
+        Ok(files.then(move |file| daemon::blocking(move || lines_since(&file.path, since))))
+    }
+
+    /// Syncs what has been written, and deletes old files when it is time to.
+    pub async fn maintain(self: Arc<Self>) -> io::Result<()> {
+        daemon::blocking(move || {
+            let now_s = Timestamp::now().as_second();
+            let mut files = lock(&self.files);
+            files.open.retain(|_, file| file.has_room(now_s));
+            let unsynced = std::mem::take(&mut files.unsynced);
+            let is_due =
+                files.added_bytes > self.max_bytes / 16 || now_s > files.pruned_s + FILE_SPAN_S;
+            if is_due {
+                (files.pruned_s, files.added_bytes) = (now_s, 0);
+            }
+            drop(files);
+            if is_due {
+                let quarter = self.max_bytes / 4;
+                retention::prune(&self.folder_of(Class::Signed), 3 * quarter, now_s)?;
+                retention::prune(&self.folder_of(Class::Anonymous), quarter, now_s)?;
+            }
+            unsynced.iter().try_for_each(|file| file.sync_data())
+        })
+        .await
+    }
+
+    fn write(&self, author: Author, lines: &[u8]) -> io::Result<()> {
+        let Files { open, unsynced, added_bytes, .. } = &mut *lock(&self.files);
+        let now_s = Timestamp::now().as_second();
+        let mut current = match open.remove(&author).filter(|file| file.has_room(now_s)) {
+            Some(file) => file,
+            None => {
+                let folder = self.folder_of(author.class).join(&author.tenant);
+                let file = OpenFile::create(&folder, now_s, &author.signer)?;
+                unsynced.push(Arc::new(File::open(folder)?));
+                file
+            }
+        };
+        let outcome = current.append(lines);
+        if !unsynced.iter().any(|file| Arc::ptr_eq(file, &current.file)) {
+            unsynced.push(current.file.clone());
+        }
+        *added_bytes += lines.len() as u64;
+        open.insert(author, current);
+        outcome
+    }
+
+    fn folder_of(&self, class: Class) -> PathBuf {
+        self.folder.join(match class {
+            Class::Signed => "signed",
+            Class::Anonymous => "anonymous",
+        })
+    }
+}
+
+impl OpenFile {
+    fn create(folder: &Path, start_s: i64, signer: &str) -> io::Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let path = folder.join(format!("{start_s}-{signer}-{:016x}.jsonl", rand::random::<u64>()));
+        let file = File::options().append(true).create_new(true).mode(0o600).open(path)?;
+        Ok(Self { file: Arc::new(file), start_s, size_bytes: 0, is_torn: false })
+    }
+
+    fn has_room(&self, now_s: i64) -> bool {
+        now_s < self.start_s + FILE_SPAN_S && self.size_bytes < FILE_BYTES
+    }
+
+    fn append(&mut self, lines: &[u8]) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_torn, true) {
+            self.file.write_all(b"\n")?;
+        }
+        self.file.write_all(lines)?;
+        self.is_torn = false;
+        self.size_bytes += lines.len() as u64;
+        Ok(())
+    }
+}
+
+/// Leaves out a line that was torn, or is still being written, and a file that was just pruned.
+fn lines_since(path: &Path, since: Timestamp) -> io::Result<Bytes> {
+    let text = retention::unless_absent(std::fs::read(path))?.unwrap_or_default();
+    let is_wanted = |line: &&[u8]| {
+        line.ends_with(b"\n")
+            && serde_json::from_slice(line).is_ok_and(|it: AccessRecord| it.time >= since)
+    };
+    Ok(text.split_inclusive(|&byte| byte == b'\n').filter(is_wanted).flatten().copied().collect())
+}

@@ -1,0 +1,70 @@
+//! XML and JSON are held whole, on the way in and on the way out, so each tenant has a ration of
+//! memory for them. A request waits for its part before any of its body is read.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use hyper::HeaderMap;
+use hyper::http::Extensions;
+use s3s::{HttpResponse, S3Result};
+
+use super::access::Caller;
+use super::rations::Ration;
+use super::{Api, MAX_XML_BYTES, headers};
+
+/// How much more than its text a document can take once it is parsed. `<Part/>` is the worst.
+const EXPANSION: u64 = 64;
+
+/// One request's part of the ration, if it needs any.
+#[derive(Clone, Default)]
+pub(crate) struct Room(Arc<OnceLock<Ration>>);
+
+struct Unsent {
+    document: Bytes,
+    _room: Room,
+}
+
+/// The most memory that an operation's document can take.
+pub(crate) fn size_bytes(operation: &str, headers: &HeaderMap) -> u64 {
+    match operation {
+        "PutObject" | "UploadPart" => 0,
+        name if name.starts_with("List") => MAX_XML_BYTES as u64,
+        _ => body_bytes(headers).saturating_mul(EXPANSION),
+    }
+}
+
+impl Api {
+    pub(crate) async fn make_room(
+        &self,
+        caller: &Caller,
+        size_bytes: u64,
+        request: &Extensions,
+    ) -> S3Result {
+        if let Some(Room(room)) = request.get().filter(|_| size_bytes > 0) {
+            _ = room.set(self.documents.take(caller, size_bytes).await);
+            self.store.accounts.check_authority(&caller.authority)?;
+        }
+        Ok(())
+    }
+}
+
+impl Room {
+    /// Keeps the room until the client has taken the answer.
+    pub(crate) fn keep_for(self, response: &mut HttpResponse) {
+        if let Some(document) = self.0.get().and_then(|_| response.body().bytes()) {
+            *response.body_mut() = Bytes::from_owner(Unsent { document, _room: self }).into();
+        }
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.document
+    }
+}
+
+/// The most that a request's body can have.
+fn body_bytes(headers: &HeaderMap) -> u64 {
+    let length = headers::text(headers, "content-length").and_then(|text| text.parse().ok());
+    if headers.contains_key("transfer-encoding") { u64::MAX } else { length.unwrap_or(0) }
+}

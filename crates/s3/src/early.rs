@@ -1,0 +1,200 @@
+//! Keeping a client waiting, as S3 does: the status goes out early, then spaces, then a body that
+//! tells the outcome. Not every client looks for an error in a 200, so after one the connection is
+//! broken, which they all notice.
+//!
+//! Most writes take under a second. But a completion waits for the parts that the nodes have had no
+//! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+use futures::stream::{self, BoxStream, StreamExt};
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use metadata::names::Serial;
+use s3s::dto::StreamingBlob;
+use s3s::{HttpResponse, S3Request, s3_error};
+use sync_wrapper::SyncStream;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// A status that can say what went wrong is better, so it is given this long.
+const SILENCE: Duration = Duration::from_secs(10);
+/// The AWS SDK for C++, which pyarrow uses, gives up after 3 s of less than a byte a second.
+const SHORT_SILENCE: Duration = Duration::from_millis(1500);
+const SPACE_PAUSE: Duration = Duration::from_millis(250);
+/// Lets an error's document go out before the connection is broken.
+const FLUSH_PAUSE: Duration = Duration::from_millis(100);
+/// It has to come first, even before spaces.
+const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+const VERSION_ID: &str = "x-amz-version-id";
+
+/// A call's leave to answer early, with the version that it is writing. A later one replaces it.
+#[derive(Default, Clone)]
+pub(crate) struct Early(watch::Sender<Option<Leave>>);
+
+#[derive(Clone, Copy)]
+struct Leave {
+    version: Option<Serial>,
+    is_urgent: bool,
+}
+
+/// Says that a request has passed its checks, and that its body alone can tell the rest.
+pub(crate) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
+    give(request, Leave { version, is_urgent: false });
+}
+
+/// The same for a completion, which often has to wait in ordinary use.
+pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial) {
+    give(request, Leave { version: Some(version), is_urgent: true });
+}
+
+fn give<T>(request: &S3Request<T>, leave: Leave) {
+    if let Some(Early(given)) = request.extensions.get() {
+        given.send_replace(Some(leave));
+    }
+}
+
+impl Early {
+    /// The response if it comes in time or may not be answered early, and otherwise its stand-in.
+    pub(crate) async fn answer(
+        self,
+        mut pending: BoxFuture<'static, HttpResponse>,
+    ) -> HttpResponse {
+        let overdue = async {
+            let silence = sleep(SILENCE);
+            _ = self.0.subscribe().wait_for(Option::is_some).await;
+            let leave = || *self.0.borrow();
+            if leave().is_some_and(|it| it.is_urgent) { sleep(SHORT_SILENCE) } else { silence }
+                .await;
+            leave().and_then(|it| it.version)
+        };
+        tokio::select! {
+            response = &mut pending => response,
+            version = overdue => stand_in(pending, version),
+        }
+    }
+}
+
+fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) -> HttpResponse {
+    let pending = pending.map(move |response| unless_contradicted(response, version)).boxed();
+    let rest = stream::unfold(Some(pending), async |pending| {
+        let mut pending = pending?;
+        Some(match timeout(SPACE_PAUSE, &mut pending).await {
+            Ok(response) => (ending(&response), None),
+            Err(_) => (stream::iter([Ok(Bytes::from_static(b" "))]).boxed(), Some(pending)),
+        })
+    });
+    let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest.flatten());
+    let body = SyncStream::new(body.boxed());
+    let mut response = HttpResponse::new(StreamingBlob::wrap(body).into());
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
+        headers.insert(VERSION_ID, version);
+    }
+    response
+}
+
+/// A success cannot follow a status that named another version. The client's retry gets the right one.
+fn unless_contradicted(response: HttpResponse, named: Option<Serial>) -> HttpResponse {
+    let saved = response.headers().get(VERSION_ID).zip(named);
+    if saved.is_none_or(|(saved, named)| *saved == named.to_string()) {
+        return response;
+    }
+    let error =
+        s3_error!(InternalError, "another attempt saved this first: send the request again");
+    error.to_http_response().expect("an error with no headers is a valid response")
+}
+
+fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
+    let xml = response.body().bytes().unwrap_or_default();
+    let document = xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml));
+    let failure = (!response.status().is_success()).then_some(async {
+        sleep(FLUSH_PAUSE).await;
+        Err(io::Error::other("the call failed after its status was sent"))
+    });
+    stream::iter([Ok(document)]).chain(stream::iter(failure).then(|it| it)).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::StatusCode;
+    use s3s::s3_error;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// The status, the body, and whether the body came to a proper end.
+    async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
+        let leave = Leave { version: None, is_urgent: false };
+        let early = Early(watch::Sender::new(allowed.then_some(leave)));
+        let refusal = async move {
+            sleep(wait).await;
+            s3_error!(SlowDown).to_http_response().unwrap()
+        };
+        let (head, body) = early.answer(Box::pin(refusal)).await.into_parts();
+        let chunks: Vec<_> = body.collect().await;
+        let text = chunks.iter().flatten().map(|chunk| str::from_utf8(chunk).unwrap()).collect();
+        (head.status, text, chunks.iter().all(Result::is_ok))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_after_an_early_status_is_told_and_then_breaks_the_connection() {
+        let late = SILENCE + SPACE_PAUSE * 7 / 2;
+        let (status, prompt, is_whole) = refusal_after(SILENCE / 2, true).await;
+        assert_eq!((status, is_whole), (StatusCode::SERVICE_UNAVAILABLE, true));
+        assert_eq!(refusal_after(late, false).await, (status, prompt.clone(), true));
+        let spaced = prompt.replace("?><Error>", "?>   <Error>");
+        assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
+    }
+
+    /// A completion takes the first version for its own, and after so long finds the second saved.
+    /// Returns the version in the early status, and whether the body came to a proper end.
+    async fn corrected_after(wait: Duration, [first, saved]: [Serial; 2]) -> (HeaderValue, bool) {
+        let early = Early::default();
+        let mut request = S3Request {
+            input: (),
+            method: hyper::Method::POST,
+            uri: Default::default(),
+            headers: Default::default(),
+            extensions: Default::default(),
+            credentials: None,
+            region: None,
+            service: None,
+            trailing_headers: None,
+        };
+        request.extensions.insert(early.clone());
+        let completion = async move {
+            allow_soon(&request, first);
+            sleep(wait).await;
+            allow_soon(&request, saved);
+            sleep(SILENCE).await;
+            let mut response = HttpResponse::default();
+            response.headers_mut().insert(VERSION_ID, saved.to_string().try_into().unwrap());
+            response
+        };
+        let (head, body) = early.answer(Box::pin(completion)).await.into_parts();
+        (head.headers[VERSION_ID].clone(), body.all(async |chunk| chunk.is_ok()).await)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_early_status_names_the_version_that_was_saved_or_ends_in_an_error() {
+        let versions = [Serial(1), Serial(2)];
+        let (named, is_whole) = corrected_after(SHORT_SILENCE / 2, versions).await;
+        assert!(named == versions[1].to_string() && is_whole, "{named:?}");
+        let (named, is_whole) = corrected_after(SHORT_SILENCE * 2, versions).await;
+        assert!(named == versions[0].to_string() && !is_whole, "{named:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_completion_that_waits_is_never_too_quiet_for_pyarrow() {
+        let leave = Leave { version: None, is_urgent: true };
+        let (early, began) = (Early(watch::Sender::new(Some(leave))), Instant::now());
+        let body = early.answer(Box::pin(std::future::pending())).await.into_body();
+        assert!(began.elapsed() < Duration::from_secs(3));
+        let spaces = body.skip(1).take_until(sleep(Duration::from_secs(3))).count().await;
+        assert!(spaces > 3, "{spaces}");
+    }
+}

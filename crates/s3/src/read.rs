@@ -1,0 +1,327 @@
+//! GetObject and HeadObject.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use client::{ReadCache, ReadOptions};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::{HeaderMap, StatusCode};
+use metadata::checksum::Checksum;
+use metadata::names::{Name, Serial};
+use metadata::{File, Kind};
+use objects::{Failure, Version};
+use protocol::{Claim, UnixTime, Window};
+use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
+use sync_wrapper::SyncStream;
+
+use super::access::Caller;
+use super::conditions::Conditions;
+use super::headers::{self, with_checksum};
+use super::mend::Status;
+use super::signed::Sent;
+use super::{Api, guard, plain};
+
+/// A version that is a file.
+pub(crate) struct Found {
+    pub(crate) version: Serial,
+    pub(crate) modified: dto::Timestamp,
+    pub(crate) file: File,
+    pub(crate) claim: Claim,
+    /// The window until which it is sure to last.
+    ends: Window,
+    /// Whether a sector that has not been read may have changed its tags.
+    has_unsure_tags: bool,
+}
+
+/// The bytes that were asked for.
+struct Selection<'a> {
+    range: Range<u64>,
+    is_partial: bool,
+    checksum: Option<&'a Checksum>,
+}
+
+/// GET and HEAD have the same fields in different types. Gives what was found, which of its bytes
+/// are wanted unless the client has them, and the response without them.
+macro_rules! describe {
+    ($api:expr, $request:expr, $output:ident) => {{
+        let input = &$request.input;
+        let name = $api.name(&$request, &input.bucket, &input.key).await?;
+        let found = $api.find(&name, input.version_id.as_deref()).await?;
+        let conditions = Conditions {
+            matching: &input.if_match,
+            not_matching: &input.if_none_match,
+            modified_since: &input.if_modified_since,
+            unmodified_since: &input.if_unmodified_since,
+        };
+        let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
+        let output = $output {
+            e_tag: headers::etag(&found.file.etag),
+            expiration: $api
+                .store
+                .leadership
+                .calendar()
+                .and_then(|it| expiration(it.end_of(found.ends))),
+            last_modified: Some(found.modified.clone()),
+            version_id: Some(found.version.to_string()),
+            ..Default::default()
+        };
+        let is_known =
+            $api.is_known(&name, input.version_id.as_deref(), &found, &conditions).await?;
+        let (status, range, output) = if is_known {
+            // A cache takes these headers over its own. None may describe a body, as there is none.
+            for name in headers::STANDARD.into_iter().filter(|it| it.starts_with("content-")) {
+                headers.remove(name);
+            }
+            (StatusCode::NOT_MODIFIED, None, output)
+        } else {
+            let is_unchanged = $api.meets_if_range(&name, &found, &$request.headers).await?;
+            if !is_unchanged && input.part_number.is_some() {
+                return Err(Failure::ConditionFailed.into());
+            }
+            let Selection { range, is_partial, checksum } =
+                select(&found.file, input.range.filter(|_| is_unchanged), input.part_number)?;
+            let is_partial = is_partial && !range.is_empty();
+            let checksum = checksum.filter(|_| input.checksum_mode.is_some());
+            let (size, parts) = (found.file.size_bytes, found.file.parts.len() as i32);
+            let output = $output {
+                accept_ranges: Some("bytes".into()),
+                checksum_type: headers::checksum_type(checksum.and(found.file.checksum.as_ref())),
+                content_length: Some((range.end - range.start).cast_signed()),
+                content_range: is_partial
+                    .then(|| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+                parts_count: input.part_number.and((parts > 0).then_some(parts)),
+                ..output
+            };
+            let status = if is_partial { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+            (status, Some(range), with_checksum!(output, checksum))
+        };
+        let mut response = S3Response::with_headers(output, headers);
+        response.extensions.insert(Status(status));
+        (found, range, response)
+    }};
+}
+
+impl Api {
+    pub(crate) async fn head(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        Ok(describe!(self, request, HeadObjectOutput).2)
+    }
+
+    pub(crate) async fn get(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let (found, range, mut response) = describe!(self, request, GetObjectOutput);
+        let Some(range) = range else { return Ok(response) };
+        let sent = Sent::of(&request.extensions)?;
+        let caller = Caller::of(&request.extensions)?;
+        let cache = self.store.reads.cache.clone().filter(|_| !forbids_cache(&sent.headers));
+        // Anyone could otherwise have the nodes decode a data set, at the cost of a few requests.
+        let may_be_scan = cache.is_some() && range.start == 0 && !caller.is_anonymous();
+        if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
+            prefetcher.note_read(caller.bucket(&request.input.bucket)?.key(&request.input.key));
+        }
+        let bytes = self.read(caller, &found.claim, range, cache).await?;
+        response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
+        Ok(response)
+    }
+
+    /// The newest version of a key, or the one that is named, if it is a file.
+    pub(crate) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
+        let (wanted, gaps) = (parse_version(version)?, self.store.reads.forbidding_gaps());
+        let Some(Version { id, metadata, claim, ends }) =
+            self.store.reads.version(name, wanted).await?
+        else {
+            let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
+            return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
+        };
+        let Kind::File(file) = metadata.kind else {
+            let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
+            let error = wanted.map_or(Failure::NoSuchKey.into(), deletion);
+            let time = jiff::Timestamp::from_millisecond(metadata.modified_ms).ok();
+            let time = time.filter(|_| wanted.is_some()).and_then(plain::http_date);
+            let headers =
+                [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", id.to_string())];
+            let time = time.map(|time| ("last-modified", time));
+            return Err(with_headers(error, headers.into_iter().chain(time)));
+        };
+        let modified = headers::timestamp(metadata.modified_ms);
+        let has_unsure_tags = gaps.is_some_and(|gaps| gaps.may_supersede(id));
+        Ok(Found { version: id, modified, file, claim, ends, has_unsure_tags })
+    }
+
+    /// Whether this is the file of which the client has some bytes already, if it names one. A date
+    /// cannot tell apart two versions of the same second, so it then names neither.
+    async fn meets_if_range(
+        &self,
+        name: &Name,
+        found: &Found,
+        request: &HeaderMap,
+    ) -> S3Result<bool> {
+        let Some(validator) = headers::text(request, "if-range") else { return Ok(true) };
+        match dto::Timestamp::parse(dto::TimestampFormat::HttpDate, validator) {
+            Ok(date) if date == found.modified => {
+                Ok(!self.dates_before(name, found.version).await?.contains(&date))
+            }
+            _ => Ok(validator.trim_matches('"') == found.file.etag),
+        }
+    }
+
+    /// Fails if what was found for this `version` is not the file wanted, and says whether the
+    /// client has it already.
+    pub(crate) async fn is_known(
+        &self,
+        name: &Name,
+        version: Option<&str>,
+        found: &Found,
+        conditions: &Conditions<'_>,
+    ) -> S3Result<bool> {
+        let earlier = if conditions.has_dates() && parse_version(version)?.is_none() {
+            self.dates_before(name, found.version).await?
+        } else {
+            Vec::new()
+        };
+        conditions.is_known(&found.file.etag, &found.modified, &earlier)
+    }
+
+    /// The dates, in whole seconds, that clients were given for the last few files before this one.
+    pub(crate) async fn dates_before(
+        &self,
+        name: &Name,
+        version: Serial,
+    ) -> S3Result<Vec<dto::Timestamp>> {
+        let times = self.store.reads.times_before(name, version).await?;
+        Ok(times.into_iter().map(headers::timestamp).collect())
+    }
+
+    /// Like `find`, for a write that depends on the answer.
+    pub(crate) async fn find_current(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
+        if parse_version(version)?.is_none() {
+            self.store.reads.check_current(name).await?;
+        }
+        self.find(name, version).await
+    }
+
+    /// Returns once the first bytes are here, so that a read that cannot start is an S3 error.
+    /// A later failure ends the stream with an error, which breaks the connection.
+    pub(crate) async fn read(
+        &self,
+        caller: &Caller,
+        claim: &Claim,
+        range: Range<u64>,
+        cache: Option<Arc<ReadCache>>,
+    ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
+        self.store.reads.prepare_to_read(claim).await?;
+        let (ration, read_ahead_bytes) = if caller.is_anonymous() {
+            (None, Some(self.anonymous.read_ahead_bytes.clone()))
+        } else {
+            (Some(self.rations.take(caller, range.end - range.start).await), None)
+        };
+        self.store.accounts.check_authority(&caller.authority)?;
+        let options = ReadOptions { read_ahead_bytes, cache };
+        let bytes = self.store.reads.reader().read_with(claim, range, options);
+        let bytes = bytes.map_err(move |error| {
+            let _held_to_the_end = &ration;
+            tracing::warn!(%error, "a read failed");
+            S3Error::from(Failure::from(error))
+        });
+        let mut bytes = bytes.fuse().boxed();
+        let first = bytes.try_next().await?;
+        Ok(stream::iter(first.map(Ok)).chain(bytes).boxed())
+    }
+}
+
+impl Found {
+    /// Fails unless the file is sure to have these tags still.
+    pub(crate) fn check_tags(&self) -> Result<(), Failure> {
+        if self.has_unsure_tags { Err(Failure::Incomplete) } else { Ok(()) }
+    }
+
+    /// Those that were saved with it, but for any that the request overrides.
+    fn headers(&self, request: &Sent) -> S3Result<HeaderMap> {
+        let mut headers = headers::restore(&self.file.headers);
+        if self.check_tags().is_ok() && !self.file.tags.is_empty() {
+            headers.insert("x-amz-tagging-count", self.file.tags.len().into());
+        }
+        for name in headers::STANDARD {
+            let value = guard::parameter(&request.uri, &format!("response-{name}"));
+            if let Some(value) = value.filter(|value| !value.is_empty()) {
+                let invalid =
+                    |_| s3_error!(InvalidArgument, "response-{name} has a control character");
+                headers.insert(name, HeaderValue::try_from(&*value).map_err(invalid)?);
+            }
+        }
+        Ok(headers)
+    }
+}
+
+/// Whether the client wants the file to come from the nodes.
+fn forbids_cache(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(CACHE_CONTROL).into_iter().filter_map(|it| it.to_str().ok());
+    values.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case("no-cache"))
+}
+
+/// Clients that think a bucket has no versions call the newest one `null`.
+pub(crate) fn parse_version(text: Option<&str>) -> S3Result<Option<Serial>> {
+    let invalid = || s3_error!(InvalidArgument, "that is not a version id");
+    let named = text.filter(|&text| !text.is_empty() && text != "null");
+    named.map(|text| Serial::parse(text).ok_or_else(invalid)).transpose()
+}
+
+/// `x-amz-expiration`: when a file ends unless it is renewed first. No header can name a year after
+/// 9999.
+fn expiration(ends: UnixTime) -> Option<String> {
+    let date = jiff::Timestamp::from_millisecond(ends.0.try_into().ok()?).ok()?;
+    let date = plain::http_date(date)?;
+    Some(format!("expiry-date=\"{date}\", rule-id=\"end-of-term\""))
+}
+
+fn select(file: &File, range: Option<dto::Range>, part: Option<i32>) -> S3Result<Selection<'_>> {
+    let checksum = file.checksum.as_ref();
+    match (range, part) {
+        (Some(_), Some(_)) => Err(s3_error!(InvalidRequest, "ask for a range or a part, not both")),
+        // The last bytes of an empty file are all of it.
+        (Some(dto::Range::Suffix { length: 1.. }), None) if file.size_bytes == 0 => {
+            select(file, None, None)
+        }
+        (Some(range), None) => {
+            let range = range.check(file.size_bytes).map_err(|_| {
+                let size = [("content-range", format!("bytes */{}", file.size_bytes))];
+                with_headers(s3_error!(InvalidRange, "the file is not so long"), size)
+            })?;
+            let checksum = checksum.filter(|_| range == (0..file.size_bytes));
+            Ok(Selection { range, is_partial: true, checksum })
+        }
+        (None, Some(number)) if number != 1 || !file.parts.is_empty() => {
+            let index = (number as usize).wrapping_sub(1);
+            let unknown = || s3_error!(InvalidPart, "the file has no part {number}");
+            let part = file.parts.get(index).ok_or_else(unknown)?;
+            let start = file.parts[..index].iter().map(|part| part.size_bytes).sum();
+            let range = start..start + part.size_bytes;
+            Ok(Selection { range, is_partial: true, checksum: part.checksum.as_ref() })
+        }
+        (None, part) => {
+            Ok(Selection { range: 0..file.size_bytes, is_partial: part.is_some(), checksum })
+        }
+    }
+}
+
+fn with_headers(
+    mut error: S3Error,
+    more: impl IntoIterator<Item = (&'static str, String)>,
+) -> S3Error {
+    let mut headers = HeaderMap::new();
+    headers.insert("content-type", HeaderValue::from_static("application/xml"));
+    for (name, value) in more {
+        if let Ok(value) = value.parse() {
+            headers.insert(name, value);
+        }
+    }
+    error.set_headers(headers);
+    error
+}

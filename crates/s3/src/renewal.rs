@@ -1,0 +1,56 @@
+//! Our additions for the ends of files and their renewal.
+
+use objects::{Listed, Query};
+use protocol::{DatedFile, DatedPage, Renewal, UnixTime};
+use s3s::{Body, S3Request, S3Result, s3_error};
+
+use super::Api;
+use super::access::authority;
+use super::guard::parameter;
+
+impl Api {
+    /// A page of a listing, with the date on which each file ends unless it is renewed first.
+    pub(crate) async fn dated_page(&self, request: &S3Request<Body>) -> S3Result<DatedPage> {
+        let [prefix, delimiter, after] = ["prefix", "delimiter", "after"]
+            .map(|name| parameter(&request.uri, name).unwrap_or_default().into_owned());
+        let bucket = self.whole_bucket(request).await?;
+        let query = Query { prefix, delimiter, after, ..Query::all(bucket) };
+        let page = self.store.reads.list_objects(query).await?;
+        let calendar = self.store.leadership.calendar();
+        let dated = |Listed { key, size_bytes, modified_ms, ends, .. }| DatedFile {
+            key,
+            size_bytes,
+            modified: UnixTime(modified_ms.cast_unsigned()),
+            ends: calendar.zip(ends).map(|(calendar, ends)| calendar.end_of(ends)),
+        };
+        Ok(DatedPage {
+            files: page.items.into_iter().map(dated).collect(),
+            folders: page.folders,
+            next: page.next.map(|(key, _)| key),
+        })
+    }
+
+    pub(crate) async fn renewal(&self, request: &S3Request<Body>) -> S3Result<Renewal> {
+        let bucket = self.whole_bucket(request).await?;
+        Ok(Renewal { is_on: !self.store.reads.settings(&bucket).await?.renewal_off })
+    }
+
+    pub(crate) async fn renew(&self, request: &S3Request<Body>) -> S3Result<Renewal> {
+        self.store.retention.renew_on_request(self.whole_bucket(request).await?).await?;
+        self.renewal(request).await
+    }
+
+    pub(crate) async fn switch_renewal(&self, request: &S3Request<Body>) -> S3Result<Renewal> {
+        let is_on = match parameter(&request.uri, "renewal").as_deref() {
+            Some("on") => true,
+            Some("off") => false,
+            _ => return Err(s3_error!(InvalidArgument, "ask for `?renewal=on` or `?renewal=off`")),
+        };
+        let bucket = self.whole_bucket(request).await?;
+        self.store
+            .writes
+            .change_settings(&bucket, authority(request)?, |settings| settings.renewal_off = !is_on)
+            .await?;
+        Ok(Renewal { is_on })
+    }
+}

@@ -1,0 +1,304 @@
+//! The HTTP server in front of S3, and the bounds that it sets on slow and hostile clients.
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
+use hyper::http::uri::Scheme;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode, Version};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use net::Seats;
+use objects::{Failure, Store};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use protocol::{READ_ONLY_HEADER, UNREAD_SECTORS_HEADER};
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use s3s::service::S3Service;
+use s3s::{Body, HttpResponse, S3Result, s3_error};
+use tenants::Roster;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use super::access::{Refusals, Visit};
+use super::body::{Bounded, Progress};
+use super::cors::CrossOrigin;
+use super::documents::Room;
+use super::door::{Door, Pass};
+use super::early::Early;
+use super::mend::{Asked, lay_out, mend};
+use super::pace::{Pace, Paced};
+use super::signed::Signatures;
+use super::spelling::spell_as_s3;
+use super::{Api, errors, guard};
+use crate::access_log::AccessLog;
+use crate::lab_page;
+
+/// No bucket can have this name.
+const READY_PATH: &str = "/_ready";
+const CORS_REQUEST_HEADERS: &str =
+    "Origin, Access-Control-Request-Method, Access-Control-Request-Headers";
+const MAX_CONNECTIONS: u64 = 32_768;
+/// The most that a connection buffers, which is also the limit on a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a connection may take over its next request's headers, or leave a response unread.
+const PATIENCE: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A download that is cut off can be taken up again, so none holds up a stop for long.
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
+const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+type Labels = [(&'static str, String); 2];
+
+/// Accepts connections, and serves S3 on them once it has been opened.
+pub struct Server {
+    open: OnceLock<(Api, S3Service)>,
+    signatures: Signatures,
+    refusals: Refusals,
+    access_log: Arc<AccessLog>,
+    tls: Option<TlsAcceptor>,
+    is_read_only: bool,
+    seats: Seats<IpAddr>,
+    writes: Door,
+    connections: Door,
+    seconds: Family<Labels, Histogram, fn() -> Histogram>,
+}
+
+impl Server {
+    /// A server that answers 503 to everything until it is opened.
+    pub fn new(
+        tls: Option<TlsAcceptor>,
+        is_read_only: bool,
+        (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        // The rest are left for the spool, the catalogue and the nodes.
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
+        let server = Self {
+            open: OnceLock::new(),
+            signatures: Signatures::new(roster.clone()),
+            refusals: Refusals::new(roster),
+            access_log,
+            tls,
+            is_read_only,
+            seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
+            writes: Door::default(),
+            connections: Door::default(),
+            seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(1e-3, 2., 20))
+            }),
+        };
+        let seconds = server.seconds.clone();
+        registry.register("s3_response_seconds", "Time to each response's headers", seconds);
+        Arc::new(server)
+    }
+
+    /// Answers requests from now on, instead of refusing them with a 503.
+    pub fn open(&self, store: Arc<Store>) {
+        let api = Api::new(store, self.access_log.clone());
+        self.open.get_or_init(|| (api.clone(), super::service(api)));
+    }
+
+    /// Refuses new writes, and waits until the others have their answers. Reads go on meanwhile.
+    pub async fn finish_writes(&self) {
+        self.writes.shut().await;
+    }
+
+    /// Closes each connection once it has sent the answer that it is at.
+    pub async fn hang_up(&self) {
+        _ = timeout(HANG_UP_PATIENCE, self.connections.shut()).await;
+    }
+
+    /// Dropping the future closes every connection.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let close_all = CancellationToken::new();
+        let _on_drop = close_all.drop_guard_ref();
+        loop {
+            let Ok((socket, from)) = listener.accept().await else {
+                tokio::time::sleep(ACCEPT_RETRY_PAUSE).await;
+                continue;
+            };
+            let (server, close) = (self.clone(), close_all.child_token());
+            tokio::spawn(async move {
+                let _seat = server.seats.take(net::source(from.ip()), &close);
+                let pace = Arc::new(Pace::new(close.clone()));
+                close.run_until_cancelled(server.attend(socket, from.ip(), &pace)).await;
+            });
+        }
+    }
+
+    async fn attend(self: &Arc<Self>, socket: TcpStream, from: IpAddr, pace: &Arc<Pace>) {
+        _ = socket.set_nodelay(true);
+        _ = sockopt::set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
+        let socket = Paced { socket, pace: pace.clone() };
+        let Some(tls) = &self.tls else { return self.converse(socket, from, pace).await };
+        match timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
+            Ok(Ok(stream)) => Box::pin(self.converse(stream, from, pace)).await,
+            failed => tracing::debug!(error = ?failed.map(Result::err), "no TLS handshake"),
+        }
+    }
+
+    async fn converse(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        from: IpAddr,
+        pace: &Arc<Pace>,
+    ) {
+        let Some(mut pass) = self.connections.enter() else { return };
+        let service = service_fn(|request| Box::pin(self.respond(request, from, pace)));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let ended = tokio::select! {
+            ended = &mut connection => ended,
+            () = pass.until_shut() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = ended {
+            tracing::debug!(%error, "connection ended");
+        }
+    }
+
+    async fn respond(
+        self: &Arc<Self>,
+        mut request: Request<Incoming>,
+        from: IpAddr,
+        pace: &Arc<Pace>,
+    ) -> Result<HttpResponse, Infallible> {
+        let (began, method) = (Instant::now(), method_label(request.method()));
+        let (progress, early) = (Arc::new(Progress::default()), Early::default());
+        let room = Room::default();
+        let (visit, page) = (Visit::new(from, pace.clone()), CrossOrigin::of(&request));
+        guard::complete_headers(&mut request);
+        let asked = Asked::of(&request, visit.id);
+        request.extensions_mut().insert(if self.tls.is_some() {
+            Scheme::HTTPS
+        } else {
+            Scheme::HTTP
+        });
+        request.extensions_mut().insert(visit.clone());
+        request.extensions_mut().insert(room.clone());
+        request.extensions_mut().insert(progress.clone());
+        // An HTTP/1.0 body ends when its connection does, so a late failure could not be signalled.
+        if request.version() > Version::HTTP_10 {
+            request.extensions_mut().insert(early.clone());
+        }
+        // `hyper` sends no 100 Continue for an empty body. boto3 then takes this answer's status
+        // for that of its next upload on the connection.
+        let skips_continue =
+            request.headers().contains_key(EXPECT) && request.body().is_end_stream();
+        let request =
+            request.map(|body| Body::http_body(Bounded::new(body, progress.clone(), pace.clone())));
+        let (server, to_log) = (self.clone(), visit.clone());
+        let routed = async move {
+            let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
+            let outcome = server.route(request).await;
+            let response =
+                outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
+            to_log.log_answer(&server.access_log, response.status(), response.headers()).await;
+            asked.explain(response)
+        };
+        let mut response = early.answer(Box::pin(routed)).await;
+        // A client that was refused before it sent its body would have its next request taken for it.
+        if !progress.has_ended() || skips_continue {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        if self.is_read_only {
+            response.headers_mut().insert(READ_ONLY_HEADER, HeaderValue::from_static("true"));
+        }
+        if let Some(page) = page {
+            page.mark(visit.cors_rules(), &[], response.headers_mut());
+        }
+        // A cache must not give one page the answer that was marked for another, or for none.
+        response.headers_mut().insert(VARY, HeaderValue::from_static(CORS_REQUEST_HEADERS));
+        mend(&mut response, visit.id);
+        spell_as_s3(&mut response).await;
+        room.keep_for(&mut response);
+        let labels = [("method", method.into()), ("status", response.status().as_str().into())];
+        self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+        Ok(response)
+    }
+
+    /// Fails if no such request can be served now, whoever sent it.
+    async fn admit(&self, is_for_writing: bool) -> S3Result<(&(Api, S3Service), Option<Pass>)> {
+        let behind = || Failure::unconfirmed("the gateway is catching up with the network");
+        let open = self.open.get().ok_or_else(behind)?;
+        let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
+        let pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
+        if !self.is_read_only {
+            open.0.store.leadership.confirm_lease().await?;
+        } else if is_for_writing {
+            return Err(errors::read_only());
+        }
+        Ok((open, pass))
+    }
+
+    async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
+        if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
+            return Ok(lab_page::frame());
+        }
+        let asks_if_ready = request.uri().path() == READY_PATH;
+        let is_for_writing = asks_if_ready || !request.method().is_safe();
+        let ((api, service), _pass) = match self.admit(is_for_writing).await {
+            Ok(admitted) => admitted,
+            Err(refusal) => {
+                Box::pin(self.refusals.attribute(request, &self.signatures)).await;
+                return Err(refusal);
+            }
+        };
+        let store = &api.store;
+        if asks_if_ready {
+            let why = "an upload would fail now: too few nodes or verifiers, or too little credit";
+            let is_ready = store.leadership.is_ready().await?;
+            store.writes.check_disks().await?;
+            let ready = is_ready.then(|| with_status(StatusCode::OK, "ready\n"));
+            return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));
+        }
+        if request.method() == Method::OPTIONS {
+            return Box::pin(api.preflight(request)).await;
+        }
+        guard::screen(&request, &*store.roster.now().map_err(Failure::from)?)?;
+        let visit = Visit::of(request.extensions())?.clone();
+        if let Err(refusal) = guard::check_signed(request.uri(), request.headers()) {
+            // If its signature is good, this puts it in the access log.
+            visit.refuse();
+            _ = Box::pin(self.signatures.pass_on(request, service)).await;
+            return Err(refusal);
+        }
+        let progress = request.extensions().get::<Arc<Progress>>().cloned().unwrap_or_default();
+        let incomplete = store.reads.incomplete();
+        let mut response = self.signatures.pass_on(request, service).await?;
+        // `s3s` takes any failure to read a document for a fault of ours.
+        progress.check_elements()?;
+        lay_out(&mut response);
+        let mut response = Box::pin(api.release(&visit, response)).await?;
+        if let Some(incomplete) = incomplete {
+            response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());
+        }
+        Ok(response)
+    }
+}
+
+fn with_status(status: StatusCode, text: &str) -> HttpResponse {
+    let mut response = HttpResponse::new(text.to_owned().into());
+    *response.status_mut() = status;
+    response
+}
+
+/// A client can make up any number of methods, and each label costs memory.
+fn method_label(method: &Method) -> &'static str {
+    let known = ["GET", "HEAD", "PUT", "POST", "DELETE"];
+    known.into_iter().find(|known| method == known).unwrap_or("other")
+}

@@ -1,0 +1,72 @@
+//! The tenants as a running gateway sees them: never older than the file.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use daemon::lock;
+
+use super::{Holder, TenantError, Tenants};
+
+/// Tells one state of the file from the next, since every edit replaces the file.
+type Stamp = Option<[i64; 4]>;
+
+/// The tenants' file, and what it last said.
+pub struct Roster {
+    path: PathBuf,
+    latest: Mutex<(Stamp, Arc<Tenants>)>,
+}
+
+/// The access key that signed a request, as it was when the request was let in. A client decides
+/// how long its request lasts, so the key is looked up again whenever the request is about to act.
+/// The default is for what no key has signed, and is never revoked.
+#[derive(Clone, Default)]
+pub struct Authority(Option<Arc<(String, Holder)>>);
+
+impl Authority {
+    /// For a request that this key signed.
+    pub fn of(key_id: &str, holder: &Holder) -> Self {
+        Self(Some(Arc::new((key_id.into(), holder.clone()))))
+    }
+
+    /// The key's id, if it has limits. Such keys are lent to others.
+    pub fn limited_key(&self) -> Option<&str> {
+        let (key_id, holder) = self.0.as_deref()?;
+        (!holder.scope.is_unlimited()).then_some(key_id)
+    }
+
+    /// How much of something a request may see used. Keys with limits leave a quarter to owners.
+    pub fn share_of(&self, whole: u64) -> u64 {
+        if self.limited_key().is_some() { whole / 4 * 3 } else { whole }
+    }
+}
+
+impl Roster {
+    /// Fails unless the file can be read now.
+    pub fn open(path: PathBuf) -> Result<Self, TenantError> {
+        let latest = Mutex::new((stamp(&path), Arc::new(Tenants::read(&path)?)));
+        Ok(Self { path, latest })
+    }
+
+    /// Looks at the file every time, so that a revoked key is refused on the very next request.
+    /// A file that cannot be read lets nobody in, since it may be the one that revokes a key.
+    pub fn now(&self) -> Result<Arc<Tenants>, TenantError> {
+        let stamp = stamp(&self.path);
+        let mut latest = lock(&self.latest);
+        if latest.0 != stamp {
+            *latest = (stamp, Arc::new(Tenants::read(&self.path)?));
+        }
+        Ok(latest.1.clone())
+    }
+
+    /// Whether the key is still there, with the same tenant, secret and limits.
+    pub fn upholds(&self, authority: &Authority) -> Result<bool, TenantError> {
+        let Some((key_id, holder)) = authority.0.as_deref() else { return Ok(true) };
+        Ok(self.now()?.holder(key_id) == Some(holder))
+    }
+}
+
+fn stamp(path: &Path) -> Stamp {
+    let file = path.metadata().ok()?;
+    Some([file.ino().cast_signed(), file.len().cast_signed(), file.ctime(), file.ctime_nsec()])
+}
