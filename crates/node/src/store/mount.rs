@@ -12,7 +12,13 @@ pub(crate) fn check_mounted(data_dir: &Path, key_file: &Path) -> Result<(), File
         (absolute(data_dir).map_err(failed)?, absolute(key_file).map_err(failed)?);
     let nearest = folder.ancestors().find(|it| it.exists()).unwrap_or(&folder);
     let is_beside_key = folder.parent() == key_file.parent();
-    if nearest == folder || is_beside_key || is_mount_point(nearest).map_err(failed)? {
+    // A file in the way is reported when the folder is made.
+    let is_blocked = !nearest.is_dir();
+    if nearest == folder
+        || is_blocked
+        || is_beside_key
+        || is_mount_point(nearest).map_err(failed)?
+    {
         return Ok(());
     }
     let problem = format!(
