@@ -15,6 +15,7 @@ use node::GetVitals;
 use protocol::Call;
 use protocol::calls::{
     directory::*, faults::*, node::*, question::*, report::*, tails::*, traffic::*, verifier::*,
+    witness::*,
 };
 use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
@@ -84,7 +85,9 @@ const CALLS: &[fn(&[u8])] = &[
     question::<TailsOf>,
     question::<BatchesOf>,
     question::<DataRootsOf>,
-    call::<RecallNodes>,
+    call::<CertifyMark>,
+    call::<Testify>,
+    call::<RecallMark>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

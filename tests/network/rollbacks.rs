@@ -105,12 +105,20 @@ async fn verifiers_that_are_rolled_back_answer_nothing_until_their_latest_folder
 }
 
 #[tokio::test]
-async fn verifiers_that_forked_while_no_witness_was_in_reach_stop_for_good_when_one_returns() {
+async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_good_when_it_returns()
+ {
     let rig = three_nodes().start().await;
     let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
     join_all(nodes.iter().map(Process::kill)).await;
     let witnessed = mark_of(&rig, &nodes[0]).unwrap();
     join_all(verifiers.iter().map(Process::restart)).await;
+    let waits = async || {
+        assert!(rig.network().ask(&Now, BRIEFLY).await.is_err(), "they answered unwitnessed");
+        verifiers.iter().all(|it| it.log().contains("no node is in reach"))
+    };
+    wait_for("the verifiers to ask for a node", waits).await;
+
+    verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
     hurry_checkpoints(&rig, |_| ()).await;
     for verifier in &verifiers {
         let height = witnessed.statement.height as f64;
@@ -127,6 +135,7 @@ async fn verifiers_that_forked_while_no_witness_was_in_reach_stop_for_good_when_
     // They remember it without the witness.
     nodes[0].kill().await;
     let (verifier, before) = (&verifiers[0], stops(&verifiers[0]));
+    fs::remove_file(verifier.file("secrets/nodes.json")).unwrap();
     start_with(verifier, rig.path("devnet/network.json")).await;
     wait_for("it to stop again", async || stops(verifier) > before).await;
 }
@@ -153,4 +162,21 @@ async fn a_forged_or_stale_mark_stops_no_verifier() {
     rig.save("file", &random_bytes(1000)).await;
     let everyone = |committee: &Committee| committee.verifiers.len();
     network.ask_until(everyone, &Now, PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn one_verifier_that_is_rolled_back_rejoins_the_others_even_with_no_node_in_reach() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    copy_aside(&rig, &EVERYTHING, "snapshot").await;
+    rig.wait_for_windows(0).await;
+    join_all(rig.nodes().iter().chain(&verifiers[..1]).map(Process::kill)).await;
+    for folder in EVERYTHING.map(|folder| verifiers[0].dir.join(folder)) {
+        fs::remove_dir_all(&folder).unwrap();
+        fs::rename(folder.with_extension("snapshot"), folder).unwrap();
+    }
+    let height = verifiers[1].metric("verifier_confirmed_height").await;
+    verifiers[0].restart().await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    assert!(verifiers[0].metric("verifier_confirmed_height").await >= height);
 }

@@ -25,7 +25,7 @@ const MIN_REFRESH_INTERVAL_SLOTS: u32 = 5;
 /// Every node of the network, with its address.
 ///
 /// A node is dropped only when the ledger says that it has left. A ledger that is empty, or was
-/// restored from an old backup, therefore cannot make the copy forget anyone.
+/// rolled back, therefore cannot make the copy forget anyone.
 pub struct NodeDirectory {
     file: PathBuf,
     listing: Mutex<Arc<Listing>>,

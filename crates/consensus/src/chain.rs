@@ -199,11 +199,16 @@ impl Chain {
         self.marshal.get_finalization(height).await
     }
 
+    pub(crate) async fn has_block_after(&self, height: u64) -> bool {
+        let index = height.saturating_sub(self.era.base) + 1;
+        self.marshal.get_info(Height::new(index)).await.is_some()
+    }
+
     /// Answers a peer that is stuck at a height of this era.
     pub(crate) async fn help(&self, stuck_at: u64, has_ended: bool) -> Help {
         let index = stuck_at.saturating_sub(self.era.base);
         let is_past = self.height() > stuck_at;
-        let has_next = is_past && self.marshal.get_info(Height::new(index + 1)).await.is_some();
+        let has_next = is_past && self.has_block_after(stuck_at).await;
         let mut floor = None;
         if has_next || self.height() == stuck_at {
             let mut below = (index.saturating_sub(FLOOR_SEARCH_BLOCKS)..=index).rev();

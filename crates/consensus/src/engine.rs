@@ -100,7 +100,7 @@ impl Engine {
                 Ok(()) = executed.changed() => self.announce(),
                 received = self.links.control.receive() => {
                     let (from, message) = received?;
-                    self.hear(from, message)?;
+                    self.hear(from, message).await?;
                 }
                 () = Voter::failed(&mut self.voter) => return Err(Error::Stopped),
             }
@@ -217,9 +217,9 @@ impl Engine {
         }
     }
 
-    fn hear(&mut self, from: Key, message: Message) -> Result<(), Error> {
+    async fn hear(&mut self, from: Key, message: Message) -> Result<(), Error> {
         match (message, &mut self.reshare) {
-            (Message::Report(report), _) => self.hear_report(from, *report),
+            (Message::Report(report), _) => self.hear_report(from, *report).await,
             (Message::Executed(executed, _), _) => {
                 self.setting.attestations.theirs.send_if_modified(|theirs| {
                     theirs.insert(from_key(&from), executed) != Some(executed)
@@ -236,12 +236,14 @@ impl Engine {
         Ok(())
     }
 
-    fn hear_report(&mut self, from: Key, mut report: Report) {
+    async fn hear_report(&mut self, from: Key, mut report: Report) {
         if let Some(Wire(finalization)) = report.finalization.take() {
             self.chain.hear(finalization);
         }
         if self.chain.height() < self.resumed.height
             && let Some(Wire(floor)) = report.help.as_mut().and_then(|help| help.floor.take())
+            // A floor deletes the blocks below it, which after a restart may only be slow to load.
+            && !self.chain.has_block_after(self.chain.height()).await
         {
             self.chain.start_from(floor, self.resumed.view);
         }

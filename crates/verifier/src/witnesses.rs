@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use consensus::{Anchor, Handle};
 use daemon::{FileError, blocking, lock};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use protocol::calls::verifier::CertifyCommittee;
 use protocol::calls::witness::{LogMark, RecallMark};
 use protocol::{Certified, NetworkKey};
 use rand::seq::IndexedRandom;
@@ -27,6 +29,8 @@ const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// How many nodes a starting verifier asks. It waits for two thirds of them.
 const SAMPLE_NODES: usize = 32;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+const SAMPLE_PAUSE: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The lowest are kept, since those are checked first. Witnesses show the others again.
 const MAX_UNCHECKED: usize = 64;
 /// A running verifier holds its answers back for a mark at most this often. Otherwise a liar could
@@ -120,16 +124,38 @@ impl Witnesses {
     }
 }
 
-/// Collects the marks of a sample of nodes, before we vote or answer.
+/// Returns once we have heard from a witness, or from verifiers who have. Until then we could have
+/// been rolled back, and must neither vote nor answer.
 pub(crate) async fn consult(shared: &Shared) {
+    let mut warned = Instant::now();
+    while !(ask_nodes(shared).await
+        || shared.witnesses.height() > shared.watermark.height()
+        || peers_are_answering(shared).await)
+    {
+        if warned.elapsed() > WARNING_INTERVAL {
+            warned = Instant::now();
+            tracing::error!(
+                "no node is in reach to show that the ledger has not been rolled back, so this \
+                 verifier answers nothing: start a node. If all are gone for good, delete \
+                 `nodes.json` in `secrets_dir`, and restart"
+            );
+        }
+        tokio::time::sleep(SAMPLE_PAUSE).await;
+    }
+}
+
+/// Collects the marks of a sample of nodes. Says whether any replied, or there are none to ask.
+async fn ask_nodes(shared: &Shared) -> bool {
     let listing = shared.directory.listing();
     let ask = |node| shared.network.client().call(node, &RecallMark, SAMPLE_TIMEOUT);
     let mut replies: FuturesUnordered<_> =
         listing.nodes.sample(&mut rand::rng(), SAMPLE_NODES).map(ask).collect();
-    let mut awaited = (2 * replies.len()).div_ceil(3);
+    let (mut awaited, mut is_heard) = ((2 * replies.len()).div_ceil(3), replies.is_empty());
     while awaited > 0
         && let Some(reply) = replies.next().await
     {
+        // A node that has yet to be upgraded holds no mark.
+        is_heard |= matches!(reply, Ok(_) | Err(net::Error::Refused(net::Refusal::UnknownCall)));
         if let Ok(Some(mark)) = reply
             && is_genuine(shared, &mark).await
         {
@@ -138,6 +164,15 @@ pub(crate) async fn consult(shared: &Shared) {
             shared.witnesses.add(mark);
         }
     }
+    is_heard
+}
+
+/// Whether f+1 verifiers answer, and so an honest one has consulted the witnesses since it started.
+async fn peers_are_answering(shared: &Shared) -> bool {
+    let committee = shared.network.committee().borrow().clone();
+    let ask = |it| shared.network.client().call(it, &CertifyCommittee, SAMPLE_TIMEOUT);
+    let replies = join_all(committee.verifiers.iter().map(|it| ask(&it.peer))).await;
+    replies.into_iter().flatten().flatten().count() >= committee.one_honest()
 }
 
 /// Takes a mark that anyone has shown us, and says whether it is on our log or too old to tell.

@@ -65,7 +65,7 @@ pub enum NoAnswer {
     /// At least f+1 say that they cannot find the ledger that they last answered from.
     #[error(
         "the verifiers are up, but have lost the ledger and refuse to answer from an older one: \
-         their operators must bring its data back or restore a backup. Nodes keep the files meanwhile"
+         their operators must bring its data back, as their logs say. Nodes keep the files meanwhile"
     )]
     LedgerLost,
 }

@@ -71,12 +71,3 @@ pub struct ListNodes;
 call!(ListNodes, "node/directory/1" => Result<AtMost<Peer, MAX_LISTED_NODES>, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_LISTED_NODES * 300);
-
-/// Asks a verifier for its own copy of the directory, which a restore of the ledger does not take
-/// back. It is only that verifier's word, and `None` if it is busy.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct RecallNodes;
-
-call!(RecallNodes, "verifier/directory/1" => Option<AtMost<Peer, MAX_LISTED_NODES>>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REPLY_BYTES: usize = MAX_LISTED_NODES * 300);

@@ -10,12 +10,11 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use codec::AtMost;
 use consensus::Class;
 use daemon::{Jobs, lock};
 use ledger::{Answers, Ledger};
 use net::Router;
-use protocol::calls::directory::{DirectoryChanges, MAX_LISTED_NODES, RecallNodes};
+use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps,
@@ -31,7 +30,7 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
 };
-use protocol::{Committee, Peer, PublicKey, Rejection, Release, Saved, Statement};
+use protocol::{Committee, PublicKey, Rejection, Release, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -90,7 +89,6 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(collect)
         .route(witness::testify)
         .route_if(is_verifier, witness::certify_mark)
-        .route(recall_nodes)
         .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
@@ -246,17 +244,6 @@ async fn certify_fates(
 
 async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Parcel> {
     desk.wait_for(&desk.ration(caller), |_| desk.shared.parcels.take((caller, call))).await
-}
-
-async fn recall_nodes(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    _: RecallNodes,
-) -> Option<AtMost<Peer, MAX_LISTED_NODES>> {
-    let ration = desk.ration(caller);
-    let _waiting = desk.take_place(&ration.waiting)?;
-    let listing = desk.shared.directory.listing();
-    Some(desk.work(&ration, move || AtMost(listing.nodes.clone())).await)
 }
 
 /// A question that takes a look-up or two, and is looked at again after each block.
