@@ -19,5 +19,4 @@ An independent tester found that a peer's announced build never expires. A verif
 With two links cut in a half split, `balance` was answered from an unconfirmed state, and nobody stopped. With three verifiers upgraded and one of those killed, going back afterwards left the network down, and going forward worked. No answer was seen to be reversed.
 It takes a release that changes a rule by mistake. Links that are slow to come back after a restart could also make the test above fail by this route, which we have not seen.
 
-Always waiting for confirmation would close it, for a message delay in every block. We have not tried that.
-`a_peer_that_has_long_been_silent_is_not_counted_for_the_build_that_it_last_ran`, in the verifier's `agreement` tests, shows it and is expected to fail.
+Verifiers [now always wait for confirmation](no-rollback.md#answering-only-from-confirmed-states), which closes it.

@@ -1,5 +1,7 @@
 # Restarting a network from a backup
 
+A restore [no longer rolls the ledger back](no-rollback.md). This page is about the design in which it did.
+
 **The problem.** The guide said not to back up a verifier's `data_dir`, because the others could always supply it. If all lost it, the network was over, although the
 key shares and every byte on the nodes survived. No check noticed, because none went beyond f faults.
 

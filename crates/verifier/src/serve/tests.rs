@@ -1,5 +1,5 @@
 use client::{Network, NodeDirectory};
-use protocol::{Genesis, NetworkKey, Profile, SecretKey, Verifier};
+use protocol::{Genesis, NetworkKey, Peer, Profile, SecretKey, Verifier};
 
 use super::*;
 use crate::metrics::Metrics;
