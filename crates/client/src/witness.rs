@@ -1,5 +1,7 @@
 //! A node's or a gateway's part in witnessing the ledger's log.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,6 +15,8 @@ use tokio::time::sleep;
 use crate::Network;
 
 const FILE_NAME: &str = "log-mark.json";
+/// One disk sector.
+const FILE_BYTES: usize = 512;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new mark is fetched once a slot, and no more often than this.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,10 +45,9 @@ impl LogWitness {
     pub async fn follow(self: Arc<Self>, network: Network) {
         loop {
             if let Some(newer) = self.testify(&network).await {
-                let json = serde_json::to_vec(&newer).expect("a mark is plain data");
-                *lock(&self.held) = Some(newer);
+                *lock(&self.held) = Some(newer.clone());
                 let file = self.file.clone();
-                if let Err(error) = blocking(move || daemon::write_atomically(&file, &json)).await {
+                if let Err(error) = blocking(move || overwrite(&file, &newer)).await {
                     tracing::warn!(%error, file = ?self.file, "cannot keep the log's mark");
                 }
             }
@@ -69,4 +72,13 @@ impl LogWitness {
         }
         None
     }
+}
+
+/// A sector is written whole or not at all. Replacing the file in every slot would make the file system
+/// commit its journal, on a disk that has proofs to read.
+fn overwrite(file: &Path, mark: &Certified<LogMark>) -> io::Result<()> {
+    let json = serde_json::to_string(mark)?;
+    let mut file = File::options().write(true).create(true).truncate(false).open(file)?;
+    file.write_all(format!("{json:FILE_BYTES$}").as_bytes())?;
+    file.sync_data()
 }
