@@ -59,5 +59,6 @@ mod tails;
 mod term;
 mod tls;
 mod trash;
+mod upgrades;
 mod upkeep;
 mod verifiers;

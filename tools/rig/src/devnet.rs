@@ -44,6 +44,13 @@ impl Setup {
 
     /// Starts the network, and does not wait.
     pub fn launch(self) -> Rig {
+        let rig = self.prepare();
+        rig.launch();
+        rig
+    }
+
+    /// Makes the folder, and starts only the database.
+    pub(crate) fn prepare(self) -> Rig {
         let mut home = tempfile::Builder::new().prefix("rig-").tempdir().expect("a folder");
         // `RIG_KEEP` keeps the network's logs and disks. No reason for the default is recorded, but
         // every test would leave a folder behind. Set it to look into a run. The gain was not
@@ -53,9 +60,7 @@ impl Setup {
         fs::write(home.path().join("profile.toml"), profile).expect("a writable folder");
         let (postgres, (devnet, described)) =
             (self.postgres.then(Postgres::start), Default::default());
-        let rig = Rig { setup: self, home, postgres, devnet, described };
-        rig.launch();
-        rig
+        Rig { setup: self, home, postgres, devnet, described }
     }
 }
 
@@ -99,7 +104,8 @@ impl Rig {
 
     /// Starts the devnet again in the same folder, and waits until an upload would succeed.
     pub async fn start_again(&self) {
-        assert!(self.exit_status().is_some(), "the devnet is still running");
+        let never_ran = lock(&self.devnet).is_none();
+        assert!(never_ran || self.exit_status().is_some(), "the devnet is still running");
         // One that was killed has left its description behind.
         _ = fs::remove_file(self.path("devnet/devnet.json"));
         self.launch();
@@ -127,7 +133,12 @@ impl Rig {
         let file = self.path("devnet/devnet.json");
         let settled = async || file.exists() || self.exit_status().is_some();
         wait_for("the devnet to be ready", settled).await;
-        let json = fs::read(&file).expect("the devnet ended before it was ready");
+        self.read_description();
+    }
+
+    pub(crate) fn read_description(&self) {
+        let json = fs::read(self.path("devnet/devnet.json"))
+            .expect("the devnet ended before it was ready");
         let env = fs::read_to_string(self.path("devnet/env")).expect("`env` comes first");
         let exports = env.lines().filter_map(|line| line.strip_prefix("export ")?.split_once('='));
         let mut described = lock(&self.described);

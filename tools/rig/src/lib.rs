@@ -21,6 +21,7 @@ mod lab;
 mod members;
 mod process;
 mod setup;
+mod stored;
 mod usage;
 mod wait;
 
@@ -31,5 +32,6 @@ pub use lab::{BUCKET, random_bytes};
 pub use members::{free_address, free_ports};
 pub use process::{Process, Role, allocated_bytes};
 pub use setup::{Setup, small_profile};
+pub use stored::Stored;
 pub use usage::{cpu_time, peak_memory_mib};
 pub use wait::{PATIENCE, wait_for, wait_for_some};

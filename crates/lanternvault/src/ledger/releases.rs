@@ -53,13 +53,13 @@ impl Releases {
         self.verifiers.get(key).or(self.nodes.get(key)).map_or("unknown".into(), Release::to_string)
     }
 
-    /// Why the ledger may give no answers, if the verifiers are part of the way through an upgrade.
+    /// A warning, if the verifiers are part of the way through an upgrade.
     pub(super) fn paused(&self) -> Option<String> {
         let behind = outdated(&self.verifiers);
         (behind > 0 && behind < self.verifiers.len() as u64).then(|| {
             format!(
-                "an upgrade is under way, with {} still on the previous release. The ledger \
-                 answers again once 2f+1 run one release",
+                "an upgrade is under way, with {} still on the previous release. Uploads and \
+                 proofs pause while neither release has 2f+1 verifiers",
                 count(behind, "verifier")
             )
         })
@@ -69,8 +69,8 @@ impl Releases {
         let behind = outdated(&self.nodes);
         (behind > 0).then(|| {
             format!(
-                "an earlier release runs on {}, which get no new sectors or repairs until they \
-                 are upgraded",
+                "an earlier release runs on {}. A node gets no new sectors or repairs until it \
+                 is upgraded",
                 count(behind, "node")
             )
         })

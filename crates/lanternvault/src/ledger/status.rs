@@ -60,7 +60,7 @@ impl ShowStatus {
         let status = health.status;
         let releases = Releases::of_all(&network, &status).await;
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
-        let warnings = warnings.chain(releases.outdated()).collect();
+        let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
         let report = Report { status, releases, warnings };
         out.show(&report, &report)
     }

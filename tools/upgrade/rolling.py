@@ -1,0 +1,150 @@
+"""Upgrades a network one process at a time while clients write and read, after first going half way and back.
+
+It fails if an acknowledged write is lost or changed, a verdict is withdrawn, a node that was never
+stopped is faulted, or the node that stays on the old release is given new work.
+"""
+
+import argparse
+import json
+import random
+import signal
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from botocore.exceptions import BotoCoreError, ClientError  # type: ignore[import-untyped]
+from network import BUCKET, Member, Network, end, wait_for
+
+CLIENTS = 6
+
+
+class Load:
+    """Clients that each save a new file, and read back one that was acknowledged, for ever."""
+
+    def __init__(self, network: Network) -> None:
+        self.s3 = network.s3
+        self.sent: dict[str, bytes] = {}
+        self.saved: list[str] = []
+        self.wrong: list[str] = []
+        self.errors = 0
+        self.stopped = threading.Event()
+        self.threads = [threading.Thread(target=self.client, args=[n], daemon=True) for n in range(CLIENTS)]
+        for thread in self.threads:
+            thread.start()
+
+    def client(self, number: int) -> None:
+        while not self.stopped.is_set():
+            key = f"{number}/{random.getrandbits(64):x}"
+            self.sent[key] = random.randbytes(random.choice([100, 3000, 20_000]))
+            try:
+                self.s3.put_object(Bucket=BUCKET, Key=key, Body=self.sent[key])
+                self.saved.append(key)
+                self.check(random.choice(self.saved))
+            except (BotoCoreError, ClientError):
+                self.errors += 1
+                time.sleep(0.5)
+
+    def check(self, key: str) -> None:
+        try:
+            if self.s3.get_object(Bucket=BUCKET, Key=key)["Body"].read() != self.sent[key]:
+                self.wrong.append(f"{key} has other bytes")
+        except self.s3.exceptions.NoSuchKey:
+            self.wrong.append(f"{key} is gone")
+
+    def wait_for_writes(self, after: str) -> None:
+        """Waits for more than those that can have been in flight."""
+        began, enough = time.monotonic(), len(self.saved) + 3 * CLIENTS
+        wait_for(f"writes after {after}", lambda: len(self.saved) >= enough)
+        print(f"{after}: {3 * CLIENTS} more writes in {time.monotonic() - began:.1f} s", flush=True)
+
+    def stop(self) -> None:
+        self.stopped.set()
+        for thread in self.threads:
+            thread.join()
+
+
+def replace(members: list[Member], binary: Path, how: signal.Signals = signal.SIGKILL) -> None:
+    for member in members:
+        end([member], how)
+        member.start(binary)
+
+
+def require(holds: object, what: str) -> None:
+    if not holds:
+        raise SystemExit(f"FAILED: {what}")
+
+
+def upgrade(network: Network, old: Path, new: Path) -> None:
+    verifiers, gateways = network.verifiers, network.gateways
+    network.start(network.members)
+    network.wait_for_gateway()
+    network.s3.create_bucket(Bucket=BUCKET)
+    load = Load(network)
+    load.wait_for_writes("the start")
+    network.wait_for_windows(2)
+
+    replace(verifiers[:1], new)
+    load.wait_for_writes("one verifier upgraded")
+    replace(verifiers[1:2], new)
+    network.binary = new
+    time.sleep(10)
+    print("two upgraded:", json.loads(network.try_to_run("status", "--json").stdout)["warnings"], flush=True)
+    replace(verifiers[:2], old)
+    load.wait_for_writes("both gone back")
+
+    verdicts = network.verdicts()
+    replace(verifiers[:3], new)
+    began = time.monotonic()
+    wait_for("the switch", lambda: network.status()["releases"]["nodes"])
+    print(f"three upgraded: the ledger answers after {time.monotonic() - began:.1f} s", flush=True)
+    wait_for("the last verifier to find that it has diverged", lambda: not verifiers[3].is_running())
+    replace(verifiers[3:], new)
+    network.wait_for_windows(2)
+    require(all(it["passed"] for it in network.verdicts()), "a node was faulted while the verifiers were upgraded")
+
+    nodes = network.status()["nodes"]
+    laggard = max(nodes, key=lambda node: node["replicas"])
+    replace([node for node in network.nodes if node.id != laggard["id"]], new, signal.SIGTERM)
+    load.wait_for_writes("all nodes but one upgraded")
+    end(gateways, signal.SIGTERM)
+    network.start(gateways)
+    load.wait_for_writes("the gateways upgraded")
+    network.wait_for_windows(2)
+    load.stop()
+
+    wait_for("every seal", lambda: not network.status()["masked_bytes"])
+    for key in load.saved:
+        load.check(key)
+    require(not load.wrong, f"wrong answers: {load.wrong[:5]}")
+    later = network.verdicts()
+    require(all(it in later for it in verdicts), "a verdict was withdrawn")
+    require(all(it["passed"] for it in later if it["node"] == laggard["id"]), "the old node was faulted")
+    status = network.status()
+    replicas = next(node["replicas"] for node in status["nodes"] if node["id"] == laggard["id"])
+    require(0 < replicas <= laggard["replicas"], "the old node was given new work")
+    require(all(member.is_running() for member in network.members), "a process has ended")
+    failed = [it for it in later if not it["passed"]]
+    print(
+        f"ok: {len(load.saved)} writes read back, {load.errors} errors, {len(failed)} of {len(later)} verdicts failed"
+    )
+    print("warnings:", json.dumps(status["warnings"]))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", type=Path, help="the previous release")
+    parser.add_argument("new", type=Path, help="this one")
+    parser.add_argument("--postgres", metavar="URL", help="an empty database for the catalogue")
+    asked = parser.parse_args()
+    home = Path(tempfile.mkdtemp(prefix="lanternvault-"))
+    print("the network and its logs are in", home, flush=True)
+    network = Network(home, asked.old.resolve(), [f"--postgres={asked.postgres}"] * bool(asked.postgres))
+    try:
+        upgrade(network, asked.old.resolve(), asked.new.resolve())
+    finally:
+        end(network.members)
+
+
+if __name__ == "__main__":
+    main()
