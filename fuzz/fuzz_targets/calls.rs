@@ -14,8 +14,8 @@ use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
 use protocol::calls::{
-    directory::*, faults::*, node::*, question::*, report::*, tails::*, traffic::*, verifier::*,
-    witness::*,
+    directory::*, faults::*, node::*, question::*, release::*, report::*, tails::*, traffic::*,
+    verifier::*, witness::*,
 };
 use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
@@ -39,6 +39,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Collect>,
     call::<CallBack>,
     call::<ReadClock>,
+    call::<GetRelease>,
     call::<Decode>,
     call::<Hail>,
     call::<GetVitals>,
@@ -61,11 +62,11 @@ const CALLS: &[fn(&[u8])] = &[
     question::<RolesOf>,
     question::<WantedFrom>,
     question::<LossesOf>,
-    question::<UnprovedOf>,
     question::<IsDecoded>,
-    question::<ClosedAtBackup>,
     question::<GetStatus>,
     question::<StatusOf>,
+    question::<ReleaseOf>,
+    question::<NodeReleases>,
     question::<VerdictsOf>,
     question::<LeaseOf>,
     question::<ConfirmLease>,

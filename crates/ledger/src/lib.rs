@@ -23,11 +23,3 @@ pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;
 pub use rules::{Genuine, Precheck};
 pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
-
-/// The previous version has the same records. A ledger that is under it goes on by its rules, so that
-/// verifiers can be upgraded one at a time, until it is restored from a backup.
-pub const PREVIOUS_RULES_VERSION: u32 = 8;
-
-/// A hash of the source code of the rules and of the list of dependencies. Unlike the version, it
-/// changes even when the author of a change did not notice that it affects the rules.
-pub const SOURCE_DIGEST: &str = env!("SOURCE_DIGEST");

@@ -2,9 +2,8 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, IsDecoded, LeaseConfirmation, LeaseOf,
-    Locate, LossList, LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
-    UnprovedOf,
+    BalanceOf, ConfirmLease, Currency, IsDecoded, LeaseConfirmation, LeaseOf, Locate, LossList,
+    LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
@@ -151,7 +150,7 @@ impl Answers<IsDecoded> for Ledger {
 
 impl Answers<SectorsOf> for Ledger {
     fn answer(&self, &SectorsOf { owner, from }: &SectorsOf) -> Option<SectorList> {
-        let end = self.skip_lost_sectors(from.after(LISTING_SPAN));
+        let end = self.head.past.first_unskipped(from.after(LISTING_SPAN));
         let span = self.tables.sectors.starting_at(from).take_while(|(id, _)| *id < end);
         let mut owned: Vec<_> =
             span.filter(|(_, sector)| sector.owner == owner).map(|(id, _)| id).collect();
@@ -167,35 +166,6 @@ impl Answers<SectorsOf> for Ledger {
         let sectors = owned.by_ref().take(PAGE_ITEMS).collect();
         let next = owned.next().or((end < self.head.next_sector).then_some(end));
         Some(SectorList { sectors, next })
-    }
-}
-
-impl Answers<UnprovedOf> for Ledger {
-    fn answer(&self, &UnprovedOf { owner, from }: &UnprovedOf) -> Option<SectorList> {
-        let mut list = SectorList { sectors: Vec::new(), next: None };
-        if self.head.totals.under_replicated == 0 {
-            return Some(list);
-        }
-        let rows = self.tables.sectors.starting_at(from);
-        let old = rows.take_while(|(id, _)| id.0 < self.first_id_of_history());
-        for (seen, (id, sector)) in (0..).zip(old) {
-            if seen == LISTING_SPAN || list.sectors.len() == PAGE_ITEMS {
-                list.next = Some(id);
-                break;
-            }
-            if sector.owner == owner && sector.segments > 0 && self.passing_replicas(id) == 0 {
-                list.sectors.push(id);
-            }
-        }
-        Some(list)
-    }
-}
-
-impl Answers<ClosedAtBackup> for Ledger {
-    fn answer(&self, asked: &ClosedAtBackup) -> Option<Vec<SectorId>> {
-        let sectors = asked.sectors.iter().take(PAGE_ITEMS).copied();
-        let closed = sectors.filter(|&sector| self.was_closed_at_backup(sector));
-        (u64::from(self.history()) == asked.history).then(|| closed.collect())
     }
 }
 

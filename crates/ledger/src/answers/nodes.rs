@@ -41,7 +41,8 @@ impl Ledger {
         if !self.tables.sectors.contains(new.sector) {
             return self.is_closed(new.sector);
         }
-        new.number < self.next_number(new.sector) && !self.tables.repairs.contains(new)
+        new.number < self.tables.sectors[new.sector].next_number
+            && !self.tables.repairs.contains(new)
     }
 
     fn owed(&self, place: Place) -> Option<Owed> {

@@ -97,7 +97,7 @@ impl Answers<VerdictsOf> for Ledger {
                         node: node.key,
                         passed: faulty == 0,
                         faulty_replicas: faulty,
-                        history: self.history_of_verdict(id, window),
+                        history: self.head.past.history_of_verdict(id, window),
                     }),
                     None => page.delayed.push((window, node.key)),
                 }
@@ -167,9 +167,7 @@ impl Answers<CustodyOf> for Ledger {
                 region: node.region.to_string(),
                 passing: node.is_present() && self.is_healthy(replica, seat.place),
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
-                last_proven: self
-                    .last_passed(seat.node(), sector.changed)
-                    .filter(|_| self.undrawn_since(replica).is_none()),
+                last_proven: self.last_passed(seat.node(), sector.changed),
                 unreadable_segments: unreadable.iter().collect(),
                 unsealed_segments: self.unsealed_segments(replica),
             }

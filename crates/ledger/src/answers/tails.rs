@@ -89,10 +89,8 @@ impl Ledger {
     /// The version of a node's [`Tails`].
     pub fn tails_version(&self, node: PublicKey) -> u64 {
         let pool = self.node_id(node).and_then(|node| self.tables.pads.get(PoolOf(node)));
-        // Each of these only grows, and a restore goes beyond all that the lost history reached.
-        pool.map_or(0, |pool| pool.version)
-            + self.head.seals.len() as u64
-            + self.first_id_of_history()
+        // Each of these only grows.
+        pool.map_or(0, |pool| pool.version) + self.head.seals.len() as u64 + self.head.past.first_id
     }
 
     fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {

@@ -1,7 +1,7 @@
 //! Ways to a state that would take too long to reach, and a look inside for an observer.
 
 use proof::{DataRoot, Dice, Seed};
-use protocol::{Action, NodeId, PadId, Profile, RoundId, Signed, Transaction, Vote};
+use protocol::{Action, NodeId, PadId, Profile, ReplicaId, RoundId, Signed, Transaction, Vote};
 
 use crate::Ledger;
 use crate::state::{Pad, PadPool, PadUsage, Place, PoolOf, Purpose};
@@ -20,9 +20,9 @@ impl Ledger {
         self.apply(height, Seed::of(&height.to_le_bytes()).0, &[]);
     }
 
-    /// Makes this a ledger that another build began.
-    pub fn set_rules_version(&mut self, version: u32) {
-        self.head.rules = version;
+    /// Sets how many segments an old copy's replacement is on record as having confirmed.
+    pub fn assume_confirmed(&mut self, copy: ReplicaId, segments: u32) {
+        self.tables.retired[copy].confirmed_segments = segments;
     }
 
     /// Whether an open round asks a node for a part of its roster, and not only for fresh bytes.

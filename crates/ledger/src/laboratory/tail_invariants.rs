@@ -85,7 +85,7 @@ impl Ledger {
                     covered = end;
                 }
                 assert_eq!(covered, sector.sealed_segments(index), "{replica} is unchallenged");
-                for segment in (covered..sector.segments).filter(|_| !self.may_hold_lost_data(id)) {
+                for segment in covered..sector.segments {
                     let entry = tables.fresh.get(FreshKey::masked(node, replica, segment));
                     assert!(entry.is_some_and(|it| it.until.is_none()), "tail of {replica}");
                 }

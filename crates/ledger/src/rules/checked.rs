@@ -11,11 +11,12 @@ use crate::Ledger;
 use crate::state::{Retired, RetiredKind};
 
 /// In place of an old copy's confirmed segments, if nothing says whether it was decoded itself.
+/// Only the migration from rules 8 records that.
 const IN_DOUBT: u32 = u32::MAX;
 
 impl Ledger {
     /// Copies on three nodes, one for each seat, from each of which verifiers have decoded the
-    /// sector's first `count` segments. Only the previous rules forget such copies too soon.
+    /// sector's first `count` segments. A ledger that was migrated from rules 8 may lack them.
     pub(crate) fn checked_copies(&self, id: SectorId, count: u32) -> Option<[Holder; REPLICAS]> {
         let seats = self.tables.sectors[id].seats;
         if (0..REPLICAS).all(|seat| self.is_seat_checked(id, seat, count)) {
@@ -56,7 +57,7 @@ impl Ledger {
         let unconfirmed = self.first_unconfirmed(id, seat, count);
         let known = [
             Some(seated).filter(|_| self.is_seat_checked(id, seat, count)),
-            Some(unconfirmed).filter(|it| !self.may_be_undecoded(it.replica, seat, count)),
+            Some(unconfirmed).filter(|it| !self.may_be_undecoded(it.replica)),
             self.holder(ReplicaId { sector: id, number: seat as u32 }),
         ];
         known.into_iter().flatten().filter(|it| self.sealed_prefix(it.replica) >= count).collect()
@@ -71,33 +72,8 @@ impl Ledger {
             .unwrap_or(Holder::seated(id, self.tables.sectors[id].seats[seat]))
     }
 
-    /// The previous rules let a replacement with a placeholder confirm a copy beyond that gap. Such
-    /// a confirmation says nothing of the copies between the two.
-    fn may_be_undecoded(&self, copy: ReplicaId, seat: usize, count: u32) -> bool {
-        if !self.has_previous_rules() {
-            return self
-                .tables
-                .retired
-                .get(copy)
-                .is_some_and(|it| it.confirmed_segments == IN_DOUBT);
-        }
-        let id = copy.sector;
-        let seated = self.tables.sectors[id].seats[seat].replica(id);
-        let all = || self.replaced_in(id, seat).map(|(replica, _)| replica).chain([seated]);
-        all().any(|earlier| earlier.number < copy.number)
-            && all().any(|later| later.number > copy.number && self.sealed_prefix(later) < count)
-    }
-
-    /// Keeps that doubt on record, as a ledger leaves the previous rules.
-    pub(super) fn mark_copies_in_doubt(&mut self) {
-        for (copy, Retired { seat, kind, .. }) in self.tables.retired.clone().iter() {
-            let segments = self.tables.sectors[copy.sector].segments;
-            if *kind == RetiredKind::Replaced
-                && self.may_be_undecoded(copy, usize::from(*seat), segments)
-            {
-                self.tables.retired[copy].confirmed_segments = IN_DOUBT;
-            }
-        }
+    fn may_be_undecoded(&self, copy: ReplicaId) -> bool {
+        self.tables.retired.get(copy).is_some_and(|it| it.confirmed_segments == IN_DOUBT)
     }
 
     /// The copies that have lost this seat and that their nodes must keep, the oldest first.

@@ -215,8 +215,8 @@ impl Ledger {
         let Some(mut from) = queue.keys().next().filter(is_for_anyone) else { return Vec::new() };
         let sector = self.replica_with(from).sector;
         let seated = self.tables.sectors[sector].seats.iter().map(|seat| seat.number);
-        let last_saved = seated.fold(self.first_number_of_history(sector), u32::max);
-        let is_stuck = self.next_number(sector) - last_saved > VAIN_ATTEMPTS;
+        let last_saved = seated.fold(self.head.past.first_number_in(sector), u32::max);
+        let is_stuck = self.tables.sectors[sector].next_number - last_saved > VAIN_ATTEMPTS;
         let mut dice = Dice::new(seed, "repair queue", &[]);
         if is_stuck && dice.below(2) == 0 {
             let urgency = Urgency::ALL[dice.below(Urgency::ALL.len() as u64) as usize];

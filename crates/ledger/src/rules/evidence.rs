@@ -69,16 +69,7 @@ impl Ledger {
 
     pub(crate) fn replica_evidence(&self, id: NodeId, replica: ReplicaId) -> Evidence {
         let owed_from = self.tables.debts.get((id, replica)).and_then(|it| it.first_window());
-        let of_node = self.evidence_owing(id, owed_from);
-        Evidence {
-            answered_at: self.undrawn_since(replica).unwrap_or(of_node.answered_at),
-            ..of_node
-        }
-    }
-
-    /// No answer of its node's vouches for a tail that was restored from a backup, until it is sealed.
-    pub(crate) fn undrawn_since(&self, replica: ReplicaId) -> Option<UnixTime> {
-        self.replica_tail(replica)?.unsealed().filter_map(|segment| segment.undrawn_since).min()
+        self.evidence_owing(id, owed_from)
     }
 
     /// A window in which a node went unheard is no evidence, since it may have chosen its challenges.

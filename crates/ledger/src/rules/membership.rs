@@ -105,10 +105,8 @@ impl Ledger {
     }
 
     /// Gives a node all that is its own, if it gave notice and owes nothing. It remains a member
-    /// while it has retired copies, or may hold what a restore has made the ledger forget, since only
-    /// a member can be asked for them.
+    /// while it has retired copies, since only a member can be asked for them.
     pub(super) fn let_go_if_done(&mut self, id: NodeId) {
-        let may_be_searched = self.is_soon_after_restore() && !self.has_previous_rules();
         let (owes, node) = (self.tables.arrears.contains(id), &mut self.tables.nodes[id]);
         let is_done = node.standing == Standing::Leaving
             && node.promised_segments == 0
@@ -118,7 +116,7 @@ impl Ledger {
         if !is_done {
             return;
         }
-        if node.retired_segments == 0 && node.offered_copies == 0 && !may_be_searched {
+        if node.retired_segments == 0 && node.offered_copies == 0 {
             node.standing = Standing::Left(self.head.window);
         }
         let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);

@@ -29,7 +29,6 @@ mod release;
 mod repair;
 mod replacement;
 mod reserve;
-mod restore;
 mod retired;
 mod roster;
 mod round;

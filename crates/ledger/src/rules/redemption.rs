@@ -69,7 +69,7 @@ impl Ledger {
         let is_forged = self.is_forged(sector, seat);
         let is_admitted = !is_forged && !self.owes_a_seal(seat.replica(sector));
         let due = self.due_if_hidden(sector, seat).filter(|_| is_admitted);
-        if self.may_have_been_released(sector) || due.is_some_and(|due| due > ends) {
+        if due.is_some_and(|due| due > ends) {
             return Credits::ZERO;
         }
         let stake = self.take_collateral(seat.node(), segments);
@@ -193,14 +193,6 @@ impl Ledger {
                 let forfeit = self.forfeit_suspended(node, replica);
                 self.credit(owner, forfeit);
             }
-        }
-    }
-
-    /// In the history that a restore replaces, nodes may have redeemed and then deleted these copies.
-    pub(super) fn return_all_suspended(&mut self) {
-        for (node, replica) in self.tables.suspensions.keys().collect::<Vec<_>>() {
-            self.return_suspended(node, replica);
-            self.release_superseded(replica.sector);
         }
     }
 

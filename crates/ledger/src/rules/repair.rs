@@ -128,7 +128,7 @@ impl Ledger {
 
     /// A replica number that this sector has never had.
     pub(super) fn new_replica(&mut self, sector: SectorId) -> ReplicaId {
-        let number = self.next_number(sector);
+        let number = self.tables.sectors[sector].next_number;
         self.tables.sectors[sector].next_number = number + 1;
         ReplicaId { sector, number }
     }

@@ -177,7 +177,7 @@ impl Ledger {
     /// look like an outage for ever, since only a slot that counts shows that a node is silent. So an
     /// unheard newcomer is absent, unless it would have been an outage without the newcomers too.
     fn write_off_unheard_newcomers(&mut self, nodes: u32, judgement: &Judgement) {
-        if judgement.unheard.is_empty() || self.has_previous_rules() {
+        if judgement.unheard.is_empty() {
             return;
         }
         let present = (0..nodes).map(NodeId).filter(|&id| self.is_present(id));

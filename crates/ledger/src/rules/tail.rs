@@ -101,13 +101,7 @@ impl Ledger {
         let due = self.seal_due(self.head.tick);
         for (seat, copy) in sector.seats.iter().zip(append.copies) {
             let (replica, segment) = (seat.replica(id), append.placed.segment);
-            let masked = MaskedSegment {
-                pad: copy.pad,
-                overdue_from,
-                due,
-                commit: None,
-                undrawn_since: None,
-            };
+            let masked = MaskedSegment { pad: copy.pad, overdue_from, due, commit: None };
             self.replica_tail_mut(replica).masked.insert(segment, masked);
             self.add_fresh_masked(copy.node, replica, segment, copy.pad);
             self.change_pool(copy.node);

@@ -10,6 +10,7 @@ mod lease;
 mod node;
 mod pad;
 mod paging;
+mod past;
 mod repair;
 mod round;
 mod sector;
@@ -18,7 +19,6 @@ mod tail;
 
 use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroU32;
-use std::ops::Range;
 use std::sync::Arc;
 
 use proof::{DataRoot, Layout};
@@ -42,6 +42,7 @@ pub(crate) use lease::Lease;
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
 pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
+pub(crate) use past::PastRestores;
 pub(crate) use repair::Repair;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
@@ -52,7 +53,7 @@ pub(crate) use tail::{
     SlotCount, Tail,
 };
 
-use crate::{Genuine, PREVIOUS_RULES_VERSION, RULES_VERSION};
+use crate::{Genuine, RULES_VERSION};
 
 /// The whole state of a network. Cloning it is cheap, whatever its size.
 #[derive(Clone)]
@@ -62,16 +63,6 @@ pub struct Ledger {
     pub(crate) tables: Tables,
     /// While a block is being applied, its signatures that need no second check. It is not state.
     pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
-}
-
-/// The verdicts that were yet to be given when a history began.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Unjudged {
-    pub(crate) history: u8,
-    /// The window that was open.
-    pub(crate) from: Window,
-    /// The nodes whose verdicts were delayed, each from an earlier window.
-    pub(crate) delayed: BTreeMap<NodeId, Window>,
 }
 
 /// Whatever there is only one of.
@@ -86,14 +77,7 @@ pub(crate) struct Head {
     pub(crate) digest: [u8; 32],
     /// How full new sectors may make a node, as of the latest slot or registration.
     pub(crate) fill_limits: FillLimits,
-    /// The window in which the latest restore from a backup happened.
-    pub(crate) restored_in: Window,
-    /// See [`Ledger::history`].
-    pub(crate) history: u8,
-    /// For each restore, the sector ids that the history which it replaced may have used.
-    pub(crate) lost_sectors: Vec<Range<SectorId>>,
-    /// For each restore, oldest first, the verdicts that its backup did not have.
-    pub(crate) unjudged: Vec<Unjudged>,
+    pub(crate) past: PastRestores,
     pub(crate) tick: Tick,
     pub(crate) slots: SlotCount,
     pub(crate) window: Window,
@@ -267,7 +251,7 @@ tables! {
     40 leases: PublicKey => Lease,
     /// The last window in which each key got into a crowded slot for nothing.
     41 passes: PublicKey => Window,
-    /// Sectors that were open in a backup that was restored, and may have grown after it.
+    /// Sectors that were open in a backup that release 0.1 restored. See [`PastRestores`].
     90 open_at_backup: SectorId => (),
     60 pads: PoolOf => PadPool,
     /// At most one for each sector.
@@ -293,10 +277,7 @@ impl Ledger {
             rules: RULES_VERSION,
             digest: [0; 32],
             fill_limits: FillLimits::default(),
-            restored_in: Window(0),
-            history: 0,
-            lost_sectors: Vec::new(),
-            unjudged: Vec::new(),
+            past: PastRestores::default(),
             tick: Tick(0),
             slots: SlotCount(0),
             window: Window(0),
@@ -323,13 +304,6 @@ impl Ledger {
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
     }
 
-    /// The state before the first block of a network that began under the previous rules.
-    pub fn under_previous_rules(genesis: Genesis) -> Self {
-        let mut ledger = Self::new(genesis);
-        ledger.head.rules = PREVIOUS_RULES_VERSION;
-        ledger
-    }
-
     /// Puts a ledger together from all of its pages, in any order. They must be known to be one
     /// ledger's pages: this checks their form, and not that they agree with each other.
     pub fn restore<B: AsRef<[u8]>>(
@@ -344,8 +318,6 @@ impl Ledger {
             }
             .map_err(|_| RestoreError(id))?;
         }
-        let versions = [PREVIOUS_RULES_VERSION, RULES_VERSION];
-        let head = head.filter(|head: &Head| versions.contains(&head.rules));
         let head = head.ok_or(RestoreError(HEAD))?;
         Ok(Self { genesis: Arc::new(genesis), head, tables, prechecked: None })
     }
@@ -369,10 +341,6 @@ impl Ledger {
     /// The version of the rules that is in force.
     pub fn rules_version(&self) -> u32 {
         self.head.rules
-    }
-
-    pub(crate) fn has_previous_rules(&self) -> bool {
-        self.head.rules == PREVIOUS_RULES_VERSION
     }
 
     /// The pages that may differ from those of an earlier clone, or all of them. A page that is

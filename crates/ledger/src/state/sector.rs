@@ -21,7 +21,7 @@ pub(crate) struct Sector {
     pub(crate) ends: Window,
     /// The last window in which it grew or was repaired. Only later ones prove it as it is.
     pub(crate) changed: Window,
-    /// The number of the next replica that a repair tries to make, unless a restore has skipped it.
+    /// The number of the next replica that a repair tries to make.
     pub(crate) next_number: u32,
     pub(crate) copyset: Option<CopysetId>,
     pub(crate) seats: [Seat; REPLICAS],

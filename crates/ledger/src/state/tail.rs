@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
-use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick, UnixTime};
+use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::Progress;
@@ -107,8 +107,6 @@ pub(crate) struct MaskedSegment {
     /// it, and no rule reads it.
     pub(crate) due: Tick,
     pub(crate) commit: Option<Commit>,
-    /// If a restore has taken it out of the draws, when its node had last answered by then.
-    pub(crate) undrawn_since: Option<UnixTime>,
 }
 
 /// A node's word that it has sealed a segment.
@@ -181,10 +179,10 @@ impl ReplicaTail {
     }
 
     /// The end of the last unsealed segment that its challenges cannot vouch for, if there is one:
-    /// it is past due, when conspirators could share one copy, or a restore took it out of the draws.
+    /// it is past due, when conspirators could share one copy.
     pub(crate) fn unproved_until(&self, now: SlotCount) -> Option<u32> {
         let mut unsealed = self.masked.range(self.sealed_segments()..);
-        let last = unsealed.rfind(|(_, it)| it.overdue_from <= now || it.undrawn_since.is_some());
+        let last = unsealed.rfind(|(_, it)| it.overdue_from <= now);
         last.map(|(index, _)| index + 1)
     }
 

@@ -5,15 +5,22 @@ use serde::{Deserialize, Serialize};
 
 use super::{previous, recode};
 use crate::Ledger;
-use crate::state::{Head, ReplicaDamage, Retired, RetiredKind, SectorDamage};
+use crate::state::{
+    Head, MaskedSegment, PastRestores, ReplicaDamage, ReplicaTail, Retired, RetiredKind,
+    SectorDamage, Tail,
+};
 
 /// The tables whose records and paging are as they were, so that their pages are taken as they are.
 /// Postcard cannot tell a changed record from an unchanged one: whoever changes one removes its
 /// table from this list, and converts its rows in [`migrate`].
 const UNCHANGED_TABLES: &[u8] = &[
     1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 22, 23, 24, 25, 26, 30, 31,
-    32, 40, 41, 50, 51, 60, 61, 62, 63, 64, 65, 66, 67, 90,
+    32, 40, 41, 50, 51, 60, 61, 63, 64, 65, 66, 67, 90,
 ];
+
+/// How far apart release 0.1's histories start their ids, and their replica numbers.
+const IDS_PER_HISTORY: u64 = 1 << 36;
+const NUMBERS_PER_HISTORY: u32 = 1 << 24;
 
 pub(super) fn migrate(genesis: Genesis, mut old: previous::Ledger) -> Ledger {
     old.wind_down();
@@ -29,6 +36,7 @@ pub(super) fn migrate(genesis: Genesis, mut old: previous::Ledger) -> Ledger {
         ledger.tables.releases.insert(recode(&node), Release::previous());
     }
     migrate_copies(&mut ledger, &old);
+    migrate_tails(&mut ledger, &old);
     // This covers every record, so verifiers that migrate differently cannot confirm each other.
     ledger.update_digest(&empty);
     ledger
@@ -77,6 +85,38 @@ fn migrate_copies(ledger: &mut Ledger, old: &previous::Ledger) {
     }
 }
 
+/// A masked segment no longer says whether a restore took it out of the draws. The rules change at
+/// least a window after any restore, so such a segment is sealed or overdue by then.
+fn migrate_tails(ledger: &mut Ledger, old: &previous::Ledger) {
+    for (sector, tail) in old.tables.tails.iter() {
+        let replicas = tail.replicas.iter().map(|(&number, it)| {
+            let masked = it.masked.iter().map(|(&index, it)| {
+                let (pad, overdue_from, due, commit) =
+                    recode(&(it.pad, it.overdue_from, it.due, it.commit));
+                (index, MaskedSegment { pad, overdue_from, due, commit })
+            });
+            let replica = ReplicaTail {
+                node: recode(&it.node),
+                sealed: recode(&it.sealed),
+                masked: masked.collect(),
+                check: recode(&it.check),
+                failed_checks: it.failed_checks,
+                has_false_commit: it.has_false_commit,
+                unshown: recode(&it.unshown),
+                retry_from: recode(&it.retry_from),
+            };
+            (number, replica)
+        });
+        let tail = Tail {
+            data_roots: recode(&tail.data_roots),
+            filled_pages: tail.filled_pages.clone(),
+            filling_until: recode(&tail.filling_until),
+            replicas: replicas.collect(),
+        };
+        ledger.tables.tails.insert(recode(&sector), tail.into());
+    }
+}
+
 fn head(old: &previous::Head) -> Head {
     Head {
         height: old.height,
@@ -84,10 +124,12 @@ fn head(old: &previous::Head) -> Head {
         rules: RULES_VERSION,
         digest: old.digest,
         fill_limits: recode(&old.fill_limits),
-        restored_in: recode(&old.restored_in),
-        history: old.history,
-        lost_sectors: recode(&old.lost_sectors),
-        unjudged: recode(&old.unjudged),
+        past: PastRestores {
+            first_id: u64::from(old.history) * IDS_PER_HISTORY,
+            first_number: u32::from(old.history) * NUMBERS_PER_HISTORY,
+            skipped: recode(&old.lost_sectors),
+            labels: recode(&old.unjudged),
+        },
         tick: recode(&old.tick),
         slots: recode(&old.slots),
         window: recode(&old.window),

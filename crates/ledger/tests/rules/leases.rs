@@ -74,16 +74,3 @@ fn no_leeway_is_granted_for_a_while_after_two_catalogues_were_alive() {
     world.must(&payer(), Action::KeepLease(LeaseId(3)));
     assert!(confirmation(&world).leeway.is_some());
 }
-
-#[test]
-fn a_restore_gives_no_lease_back_to_the_holder_in_the_backup() {
-    let mut world = World::new(3, 3);
-    take_and_keep(&mut world, 1);
-    let leeway = confirmation(&world).leeway;
-    world.ledger.begin_history(1);
-    let take = |after| Action::TakeLease { lease: LeaseId(2), after };
-    world.rejects(&payer(), Action::KeepLease(LeaseId(1)), Rejection::KeyInUse);
-    world.rejects(&payer(), take(Some(LeaseId(1))), Rejection::KeyInUse);
-    world.must(&payer(), take(None));
-    assert_eq!(confirmation(&world).leeway, leeway);
-}

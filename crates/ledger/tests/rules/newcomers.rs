@@ -1,6 +1,5 @@
 //! Nodes that are registered and never answer must not pass for an outage of the verifiers.
 
-use ledger::PREVIOUS_RULES_VERSION;
 use protocol::calls::report::VerdictsOf;
 use protocol::*;
 
@@ -87,23 +86,4 @@ fn newcomers_that_never_answer_do_not_shield_a_holder_from_repair() {
     assert!(!world.node(0).present);
     world.windows_with_repair(1);
     assert_eq!(world.node(0).replicas, 0);
-}
-
-/// See `journal/bug-unstarted-nodes-stop-windows.md`.
-#[test]
-#[should_panic(expected = "windows have stopped closing")]
-fn nodes_that_are_never_started_stop_no_window_under_the_previous_rules() {
-    let mut world = with_newcomers(0);
-    world.ledger.set_rules_version(PREVIOUS_RULES_VERSION);
-    let from = world.ledger.time().window;
-    run_wary_slots(&mut world, 5 * profile().window_slots);
-    assert!(world.ledger.time().window >= from.after(3), "windows have stopped closing");
-}
-
-#[test]
-fn the_previous_rules_still_count_a_newcomer_as_present() {
-    let mut world = with_newcomers(0);
-    world.ledger.set_rules_version(PREVIOUS_RULES_VERSION);
-    run_wary_slots(&mut world, 5 * profile().window_slots);
-    assert_eq!(present(&world), HOLDERS + NEWCOMERS);
 }

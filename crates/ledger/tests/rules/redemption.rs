@@ -546,14 +546,6 @@ fn a_term_that_ends_first_leaves_only_the_fee_unless_the_owner_has_lost_data() {
 }
 
 #[test]
-fn a_restore_from_a_backup_gives_back_what_was_suspended() {
-    let (mut world, _, node) = replaced(profile());
-    world.ledger.begin_history(1);
-    assert_eq!(world.node(node).collateral, STAKE - fee());
-    world.windows(1);
-}
-
-#[test]
 fn the_treasury_evicts_only_a_dead_node_which_goes_once_its_collateral_is_settled() {
     let (mut world, _, dead) = replaced(profile());
     let evict = |node| Action::Evict { node: key("node", node).public() };

@@ -1,7 +1,6 @@
 //! A lab may delete its own copy once it has a sealed certificate. Repair must not provide one for a
 //! tail that verifiers have not decoded from three nodes, nor name a replica that they have not.
 
-use ledger::{PREVIOUS_RULES_VERSION, RULES_VERSION};
 use protocol::calls::question::IsDecoded;
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Certify;
@@ -130,9 +129,8 @@ fn replace_seat(world: &mut World, sector: SectorId, seat: usize) -> ReplicaId {
     panic!("{old} was never replaced");
 }
 
-fn with_a_sealed_sector(nodes: u32, rules: u32) -> (World, SectorId) {
+fn with_a_sealed_sector(nodes: u32) -> (World, SectorId) {
     let mut world = World::new(nodes, nodes);
-    world.ledger.set_rules_version(rules);
     let sector = world.save(3);
     world.must(&payer(), Action::CloseSector(sector));
     (world, sector)
@@ -140,27 +138,25 @@ fn with_a_sealed_sector(nodes: u32, rules: u32) -> (World, SectorId) {
 
 #[test]
 fn a_certificate_names_the_old_copy_until_its_repair_has_been_decoded() {
-    for rules in [PREVIOUS_RULES_VERSION, RULES_VERSION] {
-        let (mut world, sector) = with_a_sealed_sector(8, rules);
-        world.windows(2);
-        let forged = replace_seat(&mut world, sector, 0);
-        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
-        assert!(!world.ask(IsDecoded(forged)));
-        world.inspect(Scope::Backlog, Finding::Forged);
-        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
-        assert!(!world.ask(IsDecoded(forged)));
+    let (mut world, sector) = with_a_sealed_sector(8);
+    world.windows(2);
+    let forged = replace_seat(&mut world, sector, 0);
+    assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+    assert!(!world.ask(IsDecoded(forged)));
+    world.inspect(Scope::Backlog, Finding::Forged);
+    assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+    assert!(!world.ask(IsDecoded(forged)));
 
-        let sound = replace_seat(&mut world, sector, 0);
-        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
-        world.inspect(Scope::Backlog, Finding::Sound);
-        assert!(world.ask(IsDecoded(sound)));
+    let sound = replace_seat(&mut world, sector, 0);
+    assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert!(world.ask(IsDecoded(sound)));
+    assert_eq!(certified_numbers(&world, sector), Some([sound.number, 1, 2]));
+
+    // Repairs of a repair, the first of which is never decoded.
+    for _ in 0..2 {
+        replace_seat(&mut world, sector, 0);
         assert_eq!(certified_numbers(&world, sector), Some([sound.number, 1, 2]));
-
-        // Repairs of a repair, the first of which is never decoded.
-        for _ in 0..2 {
-            replace_seat(&mut world, sector, 0);
-            assert_eq!(certified_numbers(&world, sector), Some([sound.number, 1, 2]));
-        }
     }
 }
 
@@ -176,26 +172,24 @@ fn a_batch_is_not_certified_on_a_repair_that_was_only_sampled() {
 
 #[test]
 fn no_certificate_names_a_placeholder() {
-    for rules in [PREVIOUS_RULES_VERSION, RULES_VERSION] {
-        let (mut world, sector) = with_a_sealed_sector(8, rules);
-        world.windows(2);
-        let losers = world.holders(sector);
-        for (number, node) in (0..).zip(losers) {
-            let replica = ReplicaId { sector, number };
-            let report = Action::ReportDamage { replica, segments: SegmentSet::only(1) };
-            world.must(&key("node", node), report);
-        }
-        world.inspect(Scope::Recheck, Finding::Undelivered);
-        replace(&mut world, sector, &losers);
-        world.inspect(Scope::Backlog, Finding::Sound);
-        assert!(world.sector(sector).seats.iter().all(|seat| seat.placeholders.contains(1)));
-        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+    let (mut world, sector) = with_a_sealed_sector(8);
+    world.windows(2);
+    let losers = world.holders(sector);
+    for (number, node) in (0..).zip(losers) {
+        let replica = ReplicaId { sector, number };
+        let report = Action::ReportDamage { replica, segments: SegmentSet::only(1) };
+        world.must(&key("node", node), report);
     }
+    world.inspect(Scope::Recheck, Finding::Undelivered);
+    replace(&mut world, sector, &losers);
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert!(world.sector(sector).seats.iter().all(|seat| seat.placeholders.contains(1)));
+    assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
 }
 
 #[test]
 fn a_node_that_has_moved_to_another_seat_is_not_named_twice() {
-    let (mut world, sector) = with_a_sealed_sector(4, RULES_VERSION);
+    let (mut world, sector) = with_a_sealed_sector(4);
     world.windows(2);
     let [mover, second, _] = world.holders(sector);
     let sampled = replace_seat(&mut world, sector, 0);
@@ -215,9 +209,8 @@ fn a_node_that_has_moved_to_another_seat_is_not_named_twice() {
 }
 
 #[test]
-fn a_placeholder_under_the_previous_rules_vouches_for_no_earlier_repair_even_after_a_restore() {
+fn a_repair_that_the_migration_left_in_doubt_is_not_named() {
     let mut world = World::with_pads(8);
-    world.ledger.set_rules_version(PREVIOUS_RULES_VERSION);
     let (sector, _) = with_a_sealed_segment_and_a_tail(&mut world);
     let holders = world.holders(sector);
     world.seal_all_but(&holders[..1]);
@@ -234,9 +227,10 @@ fn a_placeholder_under_the_previous_rules_vouches_for_no_earlier_repair_even_aft
     let heir = world.sector(sector).seats[0].clone();
     assert!(heir.placeholders.contains(0));
     world.inspect_one(Scope::Backlog, heir.replica, Finding::Sound);
-    for _ in 0..2 {
-        let saved = world.ledger.saved(&Certify { sector, segments: 1 }).unwrap().unwrap();
-        assert_eq!((saved.segments(), saved.replicas[0].number), (1, 0), "{sampled} is in doubt");
-        world.ledger.begin_history(world.ledger.history() + 1);
-    }
+    // As rules 8 and then the migration would have left them.
+    let segments = world.sector(sector).segments;
+    world.ledger.assume_confirmed(ReplicaId { sector, number: 0 }, segments);
+    world.ledger.assume_confirmed(sampled, u32::MAX);
+    let saved = world.ledger.saved(&Certify { sector, segments: 1 }).unwrap().unwrap();
+    assert_eq!((saved.segments(), saved.replicas[0].number), (1, 0), "{sampled} is in doubt");
 }

@@ -176,7 +176,6 @@ proptest! {
             history.check();
         }
         let world = &mut history.history.world;
-        world.ledger.begin_history(1);
         world.slots_sealing(2 * WINDOW_SLOTS, &[]);
     }
 

@@ -1,6 +1,6 @@
 //! A saved tail is part of its sector, for closing, demands, renewal, repair and a restore.
 
-use ledger::{Answers, Subject};
+use ledger::Subject;
 use protocol::calls::question::{Fate, FateOf, Locate, RosterOf};
 use protocol::calls::report::{CustodyOf, Standing};
 use protocol::calls::tails::{BatchesOf, DataRootsOf};
@@ -253,51 +253,4 @@ fn verifiers_never_ask_to_be_served_a_segment_that_is_still_filling() {
     world.save_tail();
     world.slots(WINDOW_SLOTS / 4);
     assert_eq!(world.ledger.inspections(Scope::Service, ReplicaId::FIRST).count(), 0);
-}
-
-#[test]
-fn after_a_restore_nodes_that_sealed_in_the_lost_history_are_not_faulted() {
-    let mut world = World::with_pads(3);
-    world.slots(WINDOW_SLOTS / 2);
-    let (sector, placed) = world.save_tail();
-    world.slots(WINDOW_SLOTS - 2);
-    world.commit_seals(0);
-    let backup = world.ledger.clone();
-    world.slots_sealing(WINDOW_SLOTS, &[]);
-    let known = Some(world.tails(1).version);
-    world.ledger = backup;
-    world.ledger.begin_history(1);
-    world.ledger.assert_invariants();
-    let asked = protocol::calls::tails::TailsOf { node: key("node", 1).public(), known };
-    assert!(world.ledger.answer(&asked).map(|tails| tails.version) > known);
-
-    for _ in 0..WINDOW_SLOTS / 2 {
-        world.slot_lacking(1, |target| target.masked.is_some());
-    }
-    world.slots_sealing(WINDOW_SLOTS, &[]);
-    assert_sealed_on_three(&world, sector, placed);
-    world.assert_no_faults_but(&[]);
-}
-
-#[test]
-fn a_restored_tail_has_no_fresh_proof_until_it_is_sealed() {
-    let mut world = World::with_pads(3);
-    world.windows(1);
-    world.slots(WINDOW_SLOTS / 2);
-    let (sector, _) = world.save_tail();
-    world.slots(1);
-    let keepers = |world: &World| world.ask(CustodyOf(sector)).unwrap().keepers;
-    let dates = |world: &World| keepers(world).map(|keeper| keeper.evidence.answered_at);
-    let backed_up_at = world.clock;
-    assert_eq!(dates(&world), [backed_up_at; 3]);
-
-    for history in 1..=2 {
-        world.ledger.begin_history(history);
-        world.clock.0 += 3_600_000;
-        world.slots(WINDOW_SLOTS - 1);
-        assert_eq!(dates(&world), [backed_up_at; 3]);
-        assert_eq!(keepers(&world).map(|keeper| keeper.last_proven), [None; 3]);
-    }
-    world.seal_all_but(&[world.holders(sector)[2]]);
-    assert_eq!(dates(&world), [world.clock, world.clock, backed_up_at]);
 }

@@ -52,6 +52,8 @@ pub(crate) struct World {
     pub(crate) unharmed: Option<u32>,
     /// Is shown the ledger before and after each block.
     pub(crate) watcher: Option<fn(&Ledger, &Ledger)>,
+    /// If set, it gets the transactions of each block.
+    pub(crate) log: Option<Vec<Vec<bytes::Bytes>>>,
     whole_key: Share,
     salt: u64,
 }
@@ -132,6 +134,7 @@ impl World {
             clock: UnixTime(1 << 40),
             unharmed: None,
             watcher: None,
+            log: None,
             whole_key,
             salt: 0,
         };
@@ -180,6 +183,7 @@ impl World {
         let genuine = self.ledger.prechecks(&encoded).iter().flat_map(Precheck::run).collect();
         let watched = self.watcher.map(|watcher| (watcher, self.ledger.clone()));
         self.ledger.apply_prechecked(height, digest, &encoded, genuine);
+        self.log.iter_mut().for_each(|log| log.push(encoded.clone()));
         if let Some((watcher, before)) = watched {
             watcher(&before, &self.ledger);
         }

@@ -36,18 +36,6 @@ pub struct Time {
     pub window: Window,
 }
 
-/// Each restore of the ledger from a backup counts sectors, rounds, inspections and ticks from its
-/// own multiple of this. No history gets that far: it is 3,000 times the sectors of a full network,
-/// or 4,000 years of ticks.
-pub const IDS_PER_HISTORY: u64 = 1 << 36;
-
-impl Time {
-    /// The number of the restore that began the ledger's history, or 0 if there has been none.
-    pub fn history(&self) -> u64 {
-        self.tick.0 / IDS_PER_HISTORY
-    }
-}
-
 asks!(Now, "ledger/now/1" => Time);
 
 /// What came of a transaction? Waits until it applies or expires. *Final*, until forgotten.
@@ -193,30 +181,6 @@ pub struct LossList {
 }
 
 asks!(LossesOf, "ledger/losses/1" => LossList);
-
-/// Which of this key's sectors from before the last restore of the ledger have no passing replica,
-/// from this id on?
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct UnprovedOf {
-    /// The owner.
-    pub owner: PublicKey,
-    /// Where to start looking.
-    pub from: SectorId,
-}
-
-asks!(UnprovedOf, "ledger/unproved/1" => SectorList);
-
-/// Which of these sectors were already closed or gone in the backup, so that no lost history saved
-/// anything in them? Waits until the ledger is in this history. *Final*.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ClosedAtBackup {
-    /// The number of the restore.
-    pub history: u64,
-    /// At most [`PAGE_ITEMS`].
-    pub sectors: Vec<SectorId>,
-}
-
-asks!(ClosedAtBackup, "ledger/closed-at-backup/1" => Vec<SectorId>);
 
 /// Waits until the repair that is to make this replica is over, saved or not. *Final*.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -212,8 +212,7 @@ pub struct Verdict {
     pub passed: bool,
     /// How many replicas were faulty: none if it passed, and at least one if not.
     pub faulty_replicas: u32,
-    /// The history in which it was given: 0, or the number of a restore from a backup. A restored
-    /// ledger judges the windows after its backup again, under its own number.
+    /// 0, or the number of the last restore before it, if release 0.1 ever rolled this ledger back.
     #[serde(default)]
     pub history: u8,
 }

@@ -17,9 +17,9 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps,
-    LeaseConfirmation, LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy,
-    RepairsFor, RolesOf, RosterOf, SectorsOf, UnprovedOf, WantedFrom,
+    BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
+    LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
+    RosterOf, SectorsOf, WantedFrom,
 };
 use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
@@ -117,8 +117,6 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<LossesOf>)
-        .route(bulky::<UnprovedOf>)
-        .route(bulky::<ClosedAtBackup>)
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)

@@ -7,7 +7,6 @@ mod uplink;
 use std::sync::Arc;
 
 use client::CertifyBatchError;
-use consensus::Attestation;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{BalanceOf, ConfirmLease, LeaseConfirmation, Locate, Now};
@@ -208,33 +207,4 @@ async fn an_emptied_verifier_and_a_newcomer_catch_up_and_then_carry_the_network(
     rig.members[0].stop().await;
     rig.members[2].stop().await;
     assert!(save(&rig, &nodes).await.is_genuine(&rig.treasury.genesis().key));
-}
-
-/// Gives a founder the watermark of one that has answered from the genesis under the previous rules.
-fn begin_under_previous_rules(member: &rig::Member) {
-    let state = Attestation { height: 0, rules: ledger::PREVIOUS_RULES_VERSION, digest: [0; 32] };
-    let body = codec::encode(&(0u8, Some(state)));
-    let mut record = [&[body.len() as u8][..], &body, blake3::hash(&body).as_bytes()].concat();
-    record.resize(128, 0);
-    std::fs::write(member.config.secrets_dir.join("watermark"), record).unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_network_that_began_under_the_previous_rules_is_replayed_under_them() {
-    let mut rig = Rig::found().await;
-    // The fourth has never answered, so it has only the others to go by.
-    rig.members[..3].iter().for_each(begin_under_previous_rules);
-    rig.members.iter_mut().for_each(rig::Member::start);
-    join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
-
-    for member in &mut rig.members {
-        member.stop().await;
-    }
-    for member in &mut rig.members {
-        for name in ["checkpoint.sqlite", "checkpoint.sqlite-wal", "checkpoint.sqlite-shm"] {
-            let _may_be_absent = std::fs::remove_file(member.config.data_dir.join(name));
-        }
-        member.start();
-    }
-    join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
 }

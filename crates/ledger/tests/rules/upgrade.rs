@@ -1,0 +1,126 @@
+//! The vote that changes the rules, and nodes that stay on an earlier release.
+
+use bytes::Bytes;
+use ledger::Ledger;
+use ledger::upgrade::{Precheck, PreviousLedger, Ready};
+use protocol::calls::release::ReleaseOf;
+use protocol::calls::tails::Uncertified;
+use protocol::{Action, RULES_VERSION, Rejection, Release, Signed};
+
+use crate::tail_world::{self, PADS};
+use crate::world::{Conduct, FUNDS, World, key, payer, treasury};
+
+fn previous() -> PreviousLedger {
+    PreviousLedger::new(World::new(0, 1).ledger.genesis().clone(), 9)
+}
+
+/// Whether a block with these transactions carries the vote.
+fn block(ledger: &mut PreviousLedger, transactions: &[Bytes]) -> bool {
+    let check = |all: Vec<Precheck>| all.iter().flat_map(Precheck::run).collect();
+    let height = ledger.height() + 1;
+    ledger.apply((height, proof::Seed::of(&height.to_le_bytes()).0), transactions, false, check)
+}
+
+fn votes<const N: usize>(ledger: &PreviousLedger, seats: [u32; N]) -> [Bytes; N] {
+    seats.map(|seat| ledger.vote(&key("verifier", seat)))
+}
+
+#[test]
+fn the_third_vote_of_four_carries_once_and_votes_change_no_state() {
+    let (mut ledger, mut unaware) = (previous(), previous());
+    for (seat, carries) in [(0, false), (0, false), (2, false), (3, true), (1, false)] {
+        let vote = votes(&ledger, [seat]);
+        assert_eq!(block(&mut ledger, &vote), carries);
+        block(&mut unaware, &[]);
+        assert_eq!(ledger.digest(), unaware.digest());
+    }
+    let migrated = ledger.migrate();
+    assert_eq!((migrated.height(), migrated.rules_version()), (5, RULES_VERSION));
+    migrated.assert_invariants();
+}
+
+#[test]
+fn a_forged_vote_a_strangers_and_one_for_other_rules_do_not_count() {
+    let mut ledger = previous();
+    let network = World::new(0, 1).ledger.genesis().key;
+    let mut forged = Signed::new(ledger.ready(), &network, &payer());
+    forged.author = key("verifier", 2).public();
+    let later = Ready { rules: RULES_VERSION + 1, ..ledger.ready() };
+    let later = Signed::new(later, &network, &key("verifier", 3));
+    let mut transactions = votes(&ledger, [0, 1]).to_vec();
+    transactions.extend([forged, later].map(|vote| codec::encode(&vote).into()));
+    transactions.push(ledger.vote(&payer()));
+    assert!(!block(&mut ledger, &transactions));
+}
+
+#[test]
+fn no_vote_counts_across_a_height_at_which_the_previous_release_checkpoints() {
+    let mut ledger = previous();
+    while ledger.height() < 255 {
+        block(&mut ledger, &[]);
+    }
+    let early = votes(&ledger, [0, 1, 2]);
+    assert!(!block(&mut ledger, &early[..2]));
+    let third = votes(&ledger, [2]);
+    assert!(!block(&mut ledger, &third));
+    assert!(!block(&mut ledger, &early));
+    let again = votes(&ledger, [0, 1]);
+    assert!(block(&mut ledger, &again));
+}
+
+/// The blocks are made with today's rules, which order an append as the previous ones did.
+#[test]
+fn the_migration_refuses_an_append_in_flight_at_no_cost_and_the_saved_batch_is_sealed() {
+    let mut world = World::on(tail_world::profile(), 0, 3);
+    let genesis = world.ledger.genesis().clone();
+    (world.ledger, world.log) = (Ledger::new(genesis.clone()), Some(Vec::new()));
+    world.must(&treasury(), Action::Issue { to: payer().public(), amount: FUNDS });
+    for node in 0..3 {
+        world.add_node(node, node);
+        world.add_pads(node, 0..PADS);
+    }
+    let (sector, saved) = world.save_tail();
+    let money = |world: &World| {
+        (world.balance(&payer()), world.balance(&treasury()), world.status().escrow)
+    };
+    let (before, certificate) = (money(&world), world.batch_outcome(sector, saved));
+    let in_flight = world.begin_segment(sector);
+    assert_ne!(money(&world), before);
+
+    let mut previous = PreviousLedger::new(genesis, 9);
+    world
+        .log
+        .take()
+        .unwrap()
+        .iter()
+        .for_each(|transactions| _ = block(&mut previous, transactions));
+    world.ledger = previous.migrate();
+    world.ledger.assert_invariants();
+    assert_eq!(money(&world), before);
+    assert_eq!(world.batch_outcome(sector, in_flight), Some(Err(Uncertified::Refused)));
+    assert_eq!(world.batch_outcome(sector, saved), certificate);
+    world.slots_sealing(2 * tail_world::WINDOW_SLOTS, &[]);
+    assert_eq!(world.status().masked_bytes, 0);
+    world.assert_no_faults_but(&[]);
+}
+
+#[test]
+fn a_node_on_an_earlier_release_is_paid_but_gets_no_sector_or_repair_until_it_upgrades() {
+    let mut world = World::new(4, 4);
+    let sector = world.save(1);
+    let holders = world.holders(sector);
+    let spare = (0..4).find(|node| !holders.contains(node)).unwrap();
+    for node in [holders[0], spare] {
+        world.must(&key("node", node), Action::AnnounceRelease(Release::previous()));
+    }
+    world.rejects(&payer(), Action::OpenSector { term_windows: 1 }, Rejection::TooFewNodes);
+    world.conduct[holders[1] as usize] = Conduct::Dead;
+    world.windows(5);
+    assert!(world.node(holders[0]).balance.0 > 0);
+    assert_eq!(world.status().repairs.without_a_place, 1);
+
+    world.must(&key("node", spare), Action::AnnounceRelease(Release::current()));
+    assert_eq!(world.ask(ReleaseOf(key("node", spare).public())), Some(Release::current()));
+    world.windows_with_repair(2);
+    assert!(world.holders(sector).contains(&spare));
+}
