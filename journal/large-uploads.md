@@ -82,7 +82,7 @@ At 20b82c8, on 11 VMs 80 ms apart with a one-round seal, a file of 20 GiB surviv
 A rebuild remembered where every batch was, in a hash table. With a million synthetic batches that took 302 MiB, and a busy gateway makes two million a day. The table is now a temporary SQLite file, and only the last 256 sectors are in memory.
 The same million take 22 MiB of memory and 114 MiB of disk. This measures the index alone, without a network:
 
-    cargo nextest run -p gateway --lib --run-ignored only --no-capture a_million_batches
+    cargo nextest run -p archive --lib --run-ignored only --no-capture a_million_batches
 
 Some tens of bytes for each sector remain, in the lists of sectors that are yet to be read.
 

@@ -13,7 +13,7 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, Refused, Submit,
 };
 use protocol::threshold::SignatureShare;
-use protocol::{Credits, Rejection, Statement, Tick};
+use protocol::{Credits, Rejection, Statement};
 
 use crate::{Conduct, Party};
 
@@ -26,7 +26,7 @@ pub(crate) struct Seat {
 pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
     Router::new(Seat { party, share })
         .route::<Now>(|Seat { party, .. }, _, _| async move {
-            Some(party.when(|world| Some(Time { tick: Tick(0), window: world.window })).await)
+            Some(party.when(|world| Some(Time { tick: world.tick, window: world.window })).await)
         })
         .route::<BalanceOf>(|Seat { party, .. }, _, _| async move {
             let lying = party.conduct().await == Conduct::Lying;

@@ -7,7 +7,7 @@ use proof::{Batch, Commitment, DataRoot, SectorRoot};
 use protocol::{
     Action, Committee, Contents, Credits, Effect, Form, Genesis, LeaseId, Peer, Profile, PublicKey,
     REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo,
-    SegmentSet, Signed, Transaction, TransactionId, Window,
+    SegmentSet, Signed, Tick, Transaction, TransactionId, Window,
 };
 
 /// How a verifier or a node behaves.
@@ -48,6 +48,8 @@ pub struct World {
     /// Every account has this much.
     pub balance: Credits,
     pub window: Window,
+    /// It moves only when a test moves it.
+    pub tick: Tick,
     /// While it is, no transaction applies and no append is saved.
     pub halted: bool,
     /// While it does, the check of a batch that fills its segment never ends.
@@ -106,6 +108,7 @@ impl World {
             inquiries: 0,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
+            tick: Tick(0),
             halted: false,
             stalls_full_batches: false,
             refuses_full_batches: false,
