@@ -8,7 +8,8 @@ use metadata::settings::Aspect;
 use s3s::dto::{AccessControlPolicy, Grant, Grantee, Permission, Type};
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::{Api, guard, headers, list};
+use super::request::parameter;
+use super::{Api, headers, list};
 
 const ALL_USERS: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
 
@@ -21,7 +22,7 @@ pub(crate) enum Acl {
 /// The canned ACL of a request. The guard has refused any that means neither of ours.
 pub(crate) fn canned(uri: &Uri, headers: &HeaderMap) -> Option<Acl> {
     let header = headers::text(headers, "x-amz-acl").map(Into::into);
-    let name = header.or_else(|| guard::parameter(uri, "x-amz-acl")).filter(|it| !it.is_empty())?;
+    let name = header.or_else(|| parameter(uri, "x-amz-acl")).filter(|it| !it.is_empty())?;
     Some(if name == "public-read" { Acl::PublicRead } else { Acl::Private })
 }
 

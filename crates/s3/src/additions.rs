@@ -22,9 +22,8 @@ use s3s::path::{S3Path, parse_path_style};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use super::access::{Attempt, Caller, Visit, authority};
-use super::guard::parameter;
-use super::signed::Sent;
+use super::request::{Attempt, Sent, parameter};
+use super::visit::{Caller, Visit, authority};
 use super::{Api, MAX_XML_BYTES};
 use crate::lab_page;
 

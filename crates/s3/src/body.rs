@@ -20,10 +20,10 @@ use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
-use super::access::Caller;
 use super::pace::{Direction, Pace};
-use super::signed::Sent;
-use super::{Api, errors, guard, headers, xml};
+use super::request::{Sent, parameters};
+use super::visit::Caller;
+use super::{Api, errors, headers, xml};
 
 /// `s3s` holds a whole aws-chunked chunk in memory, however long it claims to be.
 pub(crate) const MAX_UNREAD_BYTES: u64 = 16 << 20;
@@ -251,7 +251,7 @@ impl Digests {
 
 /// The values of a header that a presigner has moved into the query, in whatever case it spells it.
 fn in_query<'a>(uri: &'a Uri, header: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
-    guard::parameters(uri).filter(|(name, _)| name.eq_ignore_ascii_case(header)).map(|it| it.1)
+    parameters(uri).filter(|(name, _)| name.eq_ignore_ascii_case(header)).map(|it| it.1)
 }
 
 impl Api {

@@ -7,8 +7,8 @@ use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
 use s3s::{S3Result, s3_error};
 use tenants::Authority;
 
-use super::access::Caller;
 use super::acl::Acl;
+use super::visit::Caller;
 use super::{Api, fixed, headers, landed, list};
 
 const MAX_BUCKETS_PER_TENANT: usize = 10_000;

@@ -11,8 +11,8 @@ use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::access::Caller;
 use super::headers::{self, with_checksum};
+use super::visit::Caller;
 use super::{Api, body, conditions, early, landed, xml};
 
 type Input = CompleteMultipartUploadInput;

@@ -15,11 +15,12 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::access::{Caller, authority};
 use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
-use super::read::{Found, parse_version};
+use super::read::Found;
+use super::request::parse_version;
+use super::visit::{Caller, authority};
 use super::{Api, early, landed, multipart, tags};
 
 /// Both kinds of copy have the same fields in different types.

@@ -8,8 +8,8 @@ use percent_encoding::percent_decode_str;
 use s3s::dto::{CORSConfiguration, CORSRule};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
-use super::access::Visit;
-use super::guard::parameter;
+use super::request::parameter;
+use super::visit::Visit;
 use super::{Api, headers};
 
 /// What a request says about the page that sent it.

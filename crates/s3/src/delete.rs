@@ -13,7 +13,7 @@ use s3s::dto::{
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tenants::Authority;
 
-use super::access::Caller;
+use super::visit::Caller;
 use super::{Api, body, conditions, early, headers, landed};
 
 pub(crate) const MAX_BATCH_KEYS: usize = 1000;

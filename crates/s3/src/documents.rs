@@ -8,8 +8,8 @@ use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::{HttpResponse, S3Result};
 
-use super::access::Caller;
 use super::rations::Ration;
+use super::visit::Caller;
 use super::{Api, MAX_XML_BYTES, headers};
 
 /// How much more than its text a document can take once it is parsed. `<Part/>` is the worst.

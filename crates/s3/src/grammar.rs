@@ -10,9 +10,8 @@ use hyper::{HeaderMap, Method};
 use metadata::checksum::Algorithm;
 use s3s::{S3Error, S3Result, s3_error};
 
-use super::access::Attempt;
-use super::guard::{parameter, parameters};
 use super::headers::{STANDARD, text};
+use super::request::{Attempt, parameter, parameters};
 
 /// Names, with spaces between them. One that ends in `*` stands for all that begin so.
 type Names = &'static str;

@@ -1,6 +1,5 @@
 //! What is turned away before `s3s` acts on it: requests whose signatures it would trust too far.
 
-use std::borrow::Cow;
 use std::collections::HashSet;
 
 use hyper::header::{HeaderName, HeaderValue};
@@ -11,6 +10,7 @@ use tenants::Tenants;
 
 use super::fixed::REGION;
 use super::headers::text;
+use super::request::{parameter, parameters};
 use super::{grammar, older, plain};
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
@@ -80,15 +80,6 @@ pub(crate) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
 fn check_single(headers: &HeaderMap, name: &str) -> S3Result {
     let is_single = headers.get_all(name).iter().count() <= 1;
     is_single.then_some(()).ok_or_else(|| s3_error!(InvalidRequest, "send {name} only once"))
-}
-
-pub(crate) fn parameters(uri: &Uri) -> form_urlencoded::Parse<'_> {
-    form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes())
-}
-
-/// The value of a query parameter.
-pub(crate) fn parameter<'a>(uri: &'a Uri, name: &str) -> Option<Cow<'a, str>> {
-    parameters(uri).find(|(key, _)| key == name).map(|(_, value)| value)
 }
 
 /// Fails if a signature, even a good one, does not cover the request. An unsigned

@@ -10,7 +10,7 @@ use metadata::checksum::Checksum;
 use s3s::dto::{ETag, Timestamp};
 use s3s::{S3Result, s3_error};
 
-use super::signed::Sent;
+use super::request::Sent;
 
 const USER_PREFIX: &str = "x-amz-meta-";
 /// It matters only to a website, which a gateway is not, so it is kept and no more.

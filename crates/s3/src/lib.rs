@@ -28,6 +28,7 @@ mod layout;
 mod list;
 mod mend;
 mod multipart;
+mod need;
 mod older;
 mod operations;
 mod pace;
@@ -36,12 +37,14 @@ mod put;
 mod rations;
 mod read;
 mod renewal;
+mod request;
 mod scans;
 mod server;
 mod signed;
 mod spelling;
 mod tags;
 pub mod tls;
+mod visit;
 mod xml;
 
 use std::sync::Arc;
@@ -52,13 +55,14 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 
-use self::access::{AnonymousLimits, Caller};
+use self::access::AnonymousLimits;
 pub use self::access_log::{AccessLog, AccessRecord};
 use self::pace::Holders;
 use self::rations::Rations;
 use self::scans::Prefetcher;
 pub use self::server::Server;
 use self::signed::Secrets;
+use self::visit::Caller;
 
 /// Enough to list 10,000 parts, or 1,000 keys.
 const MAX_XML_BYTES: usize = 4 << 20;

@@ -11,9 +11,10 @@ use s3s::dto::{
 };
 use s3s::{S3Result, s3_error};
 
-use super::access::Caller;
+use super::Api;
 use super::headers::{etag, exact_timestamp, timestamp};
-use super::{Api, read};
+use super::request::parse_version;
+use super::visit::Caller;
 
 const ESCAPED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
@@ -87,7 +88,7 @@ impl Api {
         input: ListObjectVersionsInput,
     ) -> S3Result<ListObjectVersionsOutput> {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
-        let after_version = read::parse_version(input.version_id_marker.as_deref())?;
+        let after_version = parse_version(input.version_id_marker.as_deref())?;
         if after_version.is_some() && input.key_marker.as_deref().is_none_or(str::is_empty) {
             return Err(s3_error!(InvalidArgument, "version-id-marker needs a key-marker"));
         }

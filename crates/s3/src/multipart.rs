@@ -11,9 +11,9 @@ use s3s::dto::{
 use s3s::{S3Request, S3Result, s3_error};
 use tenants::Authority;
 
-use super::access::{Caller, authority};
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
+use super::visit::{Caller, authority};
 use super::{Api, list, tags, xml};
 
 const MAX_PARTS: i32 = 10_000;

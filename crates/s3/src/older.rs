@@ -9,8 +9,8 @@ use hyper::Request;
 use s3s::{S3Result, s3_error};
 use tenants::Tenants;
 
-use super::guard::{parameter, parameters};
 use super::headers::text;
+use super::request::{parameter, parameters};
 
 /// The parameters that it covers, of those that we take on a file. It covers `response-*` too.
 const SIGNED: [&str; 6] = ["acl", "partNumber", "tagging", "uploadId", "uploads", "versionId"];

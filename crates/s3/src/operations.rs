@@ -8,9 +8,9 @@ use protocol::AWAIT_WRITES_HEADER;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
-use super::access::{Caller, authority};
 use super::acl::{self, Acl};
 use super::delete::Target;
+use super::visit::{Caller, authority};
 use super::{Api, body, cors, fixed, list, tags};
 
 type Reply<T> = S3Result<S3Response<T>>;

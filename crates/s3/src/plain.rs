@@ -18,8 +18,8 @@ use s3s::dto::{ETagCondition, Range};
 use s3s::{Body, S3Result, StdError, s3_error};
 
 use super::MAX_XML_BYTES;
-use super::guard::parameter;
 use super::headers::{is_kept, text};
+use super::request::parameter;
 
 pub(crate) fn uri(sent: &Uri) -> S3Result<Uri> {
     let Some(query) = sent.query() else { return Ok(sent.clone()) };

@@ -14,9 +14,9 @@ use daemon::lock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
-use super::access::Caller;
 use super::body::MAX_UNREAD_BYTES;
 use super::pace::{Enrolment, Holders};
+use super::visit::Caller;
 
 const RATION_BYTES: usize = 1 << 30;
 const POOL_BYTES: usize = 2 << 30;

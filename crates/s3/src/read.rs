@@ -17,12 +17,12 @@ use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjec
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
-use super::access::Caller;
 use super::conditions::Conditions;
 use super::headers::{self, with_checksum};
 use super::mend::Status;
-use super::signed::Sent;
-use super::{Api, guard, plain};
+use super::request::{Sent, parameter, parse_version};
+use super::visit::Caller;
+use super::{Api, plain};
 
 /// A version that is a file.
 pub(crate) struct Found {
@@ -249,7 +249,7 @@ impl Found {
             headers.insert("x-amz-tagging-count", self.file.tags.len().into());
         }
         for name in headers::STANDARD {
-            let value = guard::parameter(&request.uri, &format!("response-{name}"));
+            let value = parameter(&request.uri, &format!("response-{name}"));
             if let Some(value) = value.filter(|value| !value.is_empty()) {
                 let invalid =
                     |_| s3_error!(InvalidArgument, "response-{name} has a control character");
@@ -264,13 +264,6 @@ impl Found {
 fn forbids_cache(headers: &HeaderMap) -> bool {
     let values = headers.get_all(CACHE_CONTROL).into_iter().filter_map(|it| it.to_str().ok());
     values.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case("no-cache"))
-}
-
-/// Clients that think a bucket has no versions call the newest one `null`.
-pub(crate) fn parse_version(text: Option<&str>) -> S3Result<Option<Serial>> {
-    let invalid = || s3_error!(InvalidArgument, "that is not a version id");
-    let named = text.filter(|&text| !text.is_empty() && text != "null");
-    named.map(|text| Serial::parse(text).ok_or_else(invalid)).transpose()
 }
 
 /// `x-amz-expiration`: when a file ends unless it is renewed first. No header can name a year after

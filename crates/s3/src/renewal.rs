@@ -5,8 +5,8 @@ use protocol::{DatedFile, DatedPage, Renewal, UnixTime};
 use s3s::{Body, S3Request, S3Result, s3_error};
 
 use super::Api;
-use super::access::authority;
-use super::guard::parameter;
+use super::request::parameter;
+use super::visit::authority;
 
 impl Api {
     /// A page of a listing, with the date on which each file ends unless it is renewed first.

@@ -30,7 +30,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::access::{Refusals, Visit};
+use super::access::Refusals;
 use super::body::{Bounded, Progress};
 use super::cors::CrossOrigin;
 use super::documents::Room;
@@ -40,6 +40,7 @@ use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
+use super::visit::Visit;
 use super::{Api, errors, guard};
 use crate::access_log::AccessLog;
 use crate::lab_page;

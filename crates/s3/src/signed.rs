@@ -13,20 +13,11 @@ use objects::Failure;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{Body, HttpResponse, S3, S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
+use s3s::{Body, HttpResponse, S3, S3Request, S3Response, S3Result, s3_error};
 use tenants::Roster;
 
+use super::request::Sent;
 use super::{plain, unknown_key};
-
-/// A request as its client sent it. It is in the extensions of the plainer form.
-pub(crate) struct Sent {
-    /// `None` if it is not signed.
-    pub(crate) key_id: Option<String>,
-    pub(crate) uri: Uri,
-    pub(crate) headers: HeaderMap,
-    /// For an aws-chunked body.
-    pub(crate) trailers: Option<TrailingHeaders>,
-}
 
 pub(crate) struct Signatures(S3Service);
 
@@ -37,12 +28,6 @@ pub(crate) struct Secrets(pub(crate) Arc<Roster>);
 struct HandBack;
 
 type Checked = Arc<Mutex<Option<S3Request<Body>>>>;
-
-impl Sent {
-    pub(crate) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
-        request.get().ok_or_else(|| s3_error!(InternalError, "the request was not checked"))
-    }
-}
 
 impl Signatures {
     pub(crate) fn new(roster: Arc<Roster>) -> Self {

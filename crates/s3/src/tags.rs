@@ -8,7 +8,7 @@ use s3s::dto::{Tag, TagSet};
 use s3s::{S3Error, S3Result};
 use tenants::Authority;
 
-use super::read::parse_version;
+use super::request::parse_version;
 use super::{Api, errors, landed};
 
 pub(crate) const HEADER: &str = "x-amz-tagging";

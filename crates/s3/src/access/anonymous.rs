@@ -16,7 +16,7 @@ use bytes::Bytes;
 use daemon::lock;
 use hyper::Method;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
-use metadata::names::{Bucket, Name, Serial};
+use metadata::names::{Bucket, Name};
 use metadata::settings::Settings;
 use metadata::{File, Tags};
 use objects::PublicName;
@@ -25,8 +25,11 @@ use tenants::{Access, Authority, Scope};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use super::{Api, Attempt, Caller, Need, Visit};
-use crate::{grammar, guard};
+use super::Api;
+use crate::grammar;
+use crate::need::Need;
+use crate::request::{Attempt, parameters};
+use crate::visit::{Caller, Opening, Permits, PublicRead, Visit};
 
 /// Each can hold a segment in memory, so together they have as much as one tenant.
 const MAX_READS: usize = 64;
@@ -55,26 +58,6 @@ struct SharedLimit {
     by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
 }
 
-/// An anonymous request that was let in.
-pub(super) struct PublicRead {
-    bucket: Bucket,
-    need: Need,
-    key: String,
-    opening: Opening,
-    permits: Permits,
-    listing: Mutex<Option<OwnedSemaphorePermit>>,
-}
-
-/// Why a request is allowed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Opening {
-    Unconditional,
-    /// By the tags of this version, which is the key's newest.
-    Tagged(Serial),
-}
-
-type Permits = Arc<[OwnedSemaphorePermit; 2]>;
-
 /// A body, or some of its bytes, which counts as a read until the client has taken it.
 struct Counted<T>(T, Permits);
 
@@ -99,7 +82,7 @@ impl Api {
         let (need, key) = (attempt.need().ok_or_else(denied)?, attempt.path.get_object_key());
         let key = key.unwrap_or_default();
         let opening = self.opening(&settings, need, bucket.key(key), visit).await?;
-        let mut parameters = guard::parameters(attempt.uri).map(|(name, _)| name);
+        let mut parameters = parameters(attempt.uri).map(|(name, _)| name);
         if let Some(name) = parameters.find(|it| it == "versionId" || it.starts_with("response-")) {
             return Err(s3_error!(AccessDenied, "a request with {name} must be signed"));
         }

@@ -15,13 +15,14 @@ use s3s::dto::{CopySource, DeleteObjectsInput, DeleteObjectsOutput, StreamingBlo
 use s3s::{Body, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
-use super::{Api, Attempt, Caller, Visit};
+use super::Api;
 use crate::AccessRecord;
 use crate::access_log::AccessLog;
 use crate::delete::{MAX_BATCH_KEYS, MAX_KEY_BYTES};
-use crate::guard::parameter;
 use crate::headers::text;
 use crate::plain;
+use crate::request::{Attempt, parameter};
+use crate::visit::{Caller, Visit};
 
 impl Visit {
     /// Notes what the request is, and in whose log it belongs.

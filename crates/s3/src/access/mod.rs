@@ -7,68 +7,26 @@
 
 mod anonymous;
 mod logging;
-mod operations;
 mod refusals;
 
-use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use hyper::Method;
 use hyper::header::ORIGIN;
-use hyper::http::Extensions;
-use hyper::{HeaderMap, Method, Uri};
-use jiff::Timestamp;
-use metadata::names::Bucket;
-use metadata::settings::CorsRule;
-use objects::{Condition, Failure};
+use objects::Failure;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
-use s3s::{S3Request, S3Result, s3_error};
-use tenants::{Access, Authority, Scope};
+use s3s::{S3Result, s3_error};
+use tenants::Authority;
 
 pub(super) use self::anonymous::AnonymousLimits;
-use self::anonymous::PublicRead;
-use self::operations::Need;
 pub(super) use self::refusals::Refusals;
 use super::body::Progress;
-use super::pace::Pace;
-use super::signed::Sent;
 use super::{Api, acl, documents, grammar, headers};
-use crate::AccessRecord;
-
-/// What is found out about one request on its way in, and is needed on its way out.
-pub(super) struct Visit {
-    pub(super) id: u64,
-    arrived: Timestamp,
-    address: IpAddr,
-    pace: Arc<Pace>,
-    /// The tenant in whose access log it belongs, and its line there.
-    record: OnceLock<(String, AccessRecord)>,
-    /// It is set only once the request is allowed.
-    caller: OnceLock<Caller>,
-    public_read: OnceLock<PublicRead>,
-    cors: OnceLock<Vec<CorsRule>>,
-    is_refused: AtomicBool,
-}
-
-/// On whose data a request acts, and within what limits.
-pub(super) struct Caller {
-    pub(super) tenant: String,
-    pub(super) scope: Scope,
-    pub(super) key_id: Option<String>,
-    pub(super) authority: Authority,
-    pub(super) pace: Arc<Pace>,
-}
-
-/// A request whose signature, if it has one, is good.
-pub(super) struct Attempt<'a> {
-    pub(super) operation: &'a str,
-    pub(super) key_id: Option<&'a str>,
-    pub(super) method: &'a Method,
-    pub(super) path: &'a S3Path,
-    pub(super) uri: &'a Uri,
-    pub(super) headers: &'a HeaderMap,
-}
+use crate::need::Need;
+use crate::request::{Attempt, Sent};
+use crate::visit::{Caller, Visit};
 
 #[async_trait::async_trait]
 impl S3Access for Api {
@@ -160,21 +118,7 @@ impl Api {
     }
 }
 
-impl<'a> Attempt<'a> {
-    pub(super) fn new(
-        operation: &'a str,
-        method: &'a Method,
-        path: &'a S3Path,
-        sent: &'a Sent,
-    ) -> Self {
-        let Sent { key_id, uri, headers, .. } = sent;
-        Self { operation, key_id: key_id.as_deref(), method, path, uri, headers }
-    }
-
-    fn of(request: &'a S3AccessContext<'_>, sent: &'a Sent) -> Self {
-        Self::new(request.s3_op().name(), request.method(), request.s3_path(), sent)
-    }
-
+impl Attempt<'_> {
     /// Two kinds of upload do more than add something.
     fn need(&self) -> Option<Need> {
         let need = Need::of(self.operation)?;
@@ -188,73 +132,5 @@ impl<'a> Attempt<'a> {
             Need::Upload if tests_etag => Need::Modify,
             need => need,
         })
-    }
-}
-
-impl Visit {
-    pub(super) fn new(address: IpAddr, pace: Arc<Pace>) -> Arc<Self> {
-        let (id, arrived) = (rand::random(), Timestamp::now());
-        let (record, caller, public_read, cors, is_refused) = Default::default();
-        Arc::new(Self { id, arrived, address, pace, record, caller, public_read, cors, is_refused })
-    }
-
-    pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
-        request.get().ok_or_else(|| s3_error!(InternalError, "the request bypassed the server"))
-    }
-
-    /// For a request whose signature does not cover all of it. It is checked only to be logged.
-    pub(super) fn refuse(&self) {
-        self.is_refused.store(true, Ordering::Relaxed);
-    }
-
-    /// The CORS rules of the request's bucket, if it got as far as naming one.
-    pub(super) fn cors_rules(&self) -> &[CorsRule] {
-        self.cors.get().map_or(&[], Vec::as_slice)
-    }
-}
-
-/// On whose word a request's writes are made.
-pub(super) fn authority<T>(request: &S3Request<T>) -> S3Result<&Authority> {
-    Ok(&Caller::of(&request.extensions)?.authority)
-}
-
-impl Caller {
-    pub(super) fn is_anonymous(&self) -> bool {
-        self.key_id.is_none()
-    }
-
-    pub(super) fn of(request: &Extensions) -> S3Result<&Self> {
-        let caller = Visit::of(request)?.caller.get();
-        caller.ok_or_else(|| s3_error!(AccessDenied, "the request was not authorized"))
-    }
-
-    pub(super) fn sees_credit(&self) -> bool {
-        Need::Quote.is_met_by(&self.scope)
-    }
-
-    /// The id of its key, if that is write-only. Such a key can add files, and can neither change
-    /// nor learn of what others have sent.
-    pub(super) fn depositor(&self) -> Option<String> {
-        self.key_id.clone().filter(|_| self.scope.access == Access::WriteOnly)
-    }
-
-    /// For an upload that states none. A version that is overwritten is no longer renewed, so
-    /// overwriting it would destroy it in the end.
-    pub(super) fn implied_condition(&self) -> Option<Condition> {
-        self.depositor().map(|_| Condition::AbsentOrSame)
-    }
-
-    /// Upload ids can be guessed, and a completion's answer would confirm a guess at the parts.
-    pub(super) fn may_touch_upload_of(&self, depositor: Option<&str>) -> bool {
-        self.depositor().is_none_or(|own| Some(own.as_str()) == depositor)
-    }
-
-    /// The tenant's bucket of this name, whether or not it exists.
-    pub(super) fn bucket(&self, name: &str) -> S3Result<Bucket> {
-        if !self.scope.reaches(name) {
-            let scope = &self.scope;
-            return Err(s3_error!(AccessDenied, "this access key is {scope}, not for {name}"));
-        }
-        Ok(Bucket { tenant: self.tenant.clone(), name: name.into() })
     }
 }

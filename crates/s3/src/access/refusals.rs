@@ -12,8 +12,9 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 use tenants::Roster;
 
-use super::{Attempt, Visit};
-use crate::signed::{Secrets, Sent, Signatures};
+use crate::request::{Attempt, Sent};
+use crate::signed::{Secrets, Signatures};
+use crate::visit::Visit;
 use crate::{additions, guard, unknown_key};
 
 /// An S3 service that notes whose each request is, and allows none.

@@ -5,7 +5,7 @@ use metadata::settings::Aspect;
 use tenants::{Access, Scope};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Need {
+pub(crate) enum Need {
     /// To learn that a bucket exists, which clients do before anything else.
     Probe,
     /// To read a file, its tags or its ACL.
@@ -26,7 +26,7 @@ pub(super) enum Need {
 
 impl Need {
     /// Takes the name that S3 gives an operation, or that `additions` gives one of ours.
-    pub(super) fn of(operation: &str) -> Option<Self> {
+    pub(crate) fn of(operation: &str) -> Option<Self> {
         Some(match operation {
             "HeadBucket" | "GetBucketLocation" => Self::Probe,
             "GetObject" | "HeadObject" => Self::Read(Aspect::Contents),
@@ -83,7 +83,7 @@ impl Need {
     }
 
     /// Whether a key may do this in a bucket that it reaches.
-    pub(super) fn is_met_by(self, scope: &Scope) -> bool {
+    pub(crate) fn is_met_by(self, scope: &Scope) -> bool {
         match self {
             Self::Probe => true,
             Self::Read(_) | Self::List | Self::Inspect => scope.access != Access::WriteOnly,
