@@ -151,6 +151,9 @@ async fn serve(
             }
         } else {
             if catalogue.needs_migration().await? {
+                tracing::info!(
+                    "the catalogue is b1aef5fb's, and is migrated once the ledger answers"
+                );
                 catalogue.migrate(insist(|| network.time()).await.tick).await?;
             }
             catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
