@@ -22,7 +22,7 @@ A repaired replica that does not arrive for its first full decode is treated as 
 | shows verifiers its copy, but keeps a lost segment from the owner | cannot redeem until it serves that segment: `a_copy_cannot_be_redeemed_while_its_node_keeps_a_lost_segment_from_the_owner` |
 | is found to have forged a copy or a seal | forfeits at once, as before: `a_copy_that_does_not_come_can_be_offered_again_and_a_forged_one_cannot` |
 
-On real processes there is `a_node_that_served_no_reads_until_it_was_replaced_pays_only_the_fee_once_it_delivers`.
+On real processes there is `a_node_that_served_no_reads_until_it_was_replaced_pays_only_the_fee_once_it_delivers`, which fails with the binary of b1aef5fb.
 
 Whether a node had [admitted a loss](bug-admitted-losses-taken-for-refusal.md) before verifiers found it no longer matters. So the ledger's two records of that are gone, and so is the node's code that raced the verifiers to admit one.
 

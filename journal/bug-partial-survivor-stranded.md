@@ -68,8 +68,23 @@ The gateway pays for a whole new copy of each such file, however little of it wa
 
 The lab's earlier receipt still names the lost segment, so it reads the file only while the old disk lasts. The gateway gives the new one.
 
-The fix needs the catalogue. If that is lost too, nothing but the old disk says which batches were saved, and one node's word could be an upload that was refused. A lab's own receipts still read those files, and `audit` calls them `stranded`.
-`the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue` shows that the nodes alone do not repair them, and is expected to fail.
+That fix needed the catalogue. Without it, nothing but the old disk said which batches were saved, and one node's word could be an upload that was refused. The next section removes that need.
+
+## Without the catalogue
+
+A batch's certificate is the network's word that it was saved. So a node now fetches it for each batch of a shared segment, and keeps it until the seal. When a rebuild cannot read a segment whole,
+it asks every holder for those certificates, checks them, and reads the entries in those batches. The job `rescue` then saves their files again, as above. The segment still counts as unread, since its later batches may have hidden any name.
+
+| option | why, or why not |
+|---|---|
+| **The node asks the verifiers for the certificate** | It does not depend on the gateway outliving the receipt, and adds nothing to the path of a write. Verifiers sign each batch of a shared segment up to four times in place of once. That has not been measured |
+| The gateway sends it to the three nodes | It spares the verifiers. But a gateway that dies just after answering leaves none, and a lost gateway is the case that this is for |
+| Repair the first batches between nodes | A replica of part of a segment would need its own seal, proofs and pay |
+
+The test that was expected to fail had nodes and no gateway, and asked for that third option. `the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue` now runs on a whole network.
+It empties the catalogue, requires new replicas, kills the survivor, empties the catalogue again, and reads every version.
+
+A disk that was copied before a certificate came, which takes about two slots, still needs the lab's receipt for that batch.
 
 ## A rescued copy was forgotten
 

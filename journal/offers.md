@@ -31,7 +31,7 @@ The random histories used to allow a copy to be forgotten once there were eight,
 that no copy of a sector is released unless two decoded, passing replicas have all of it.
 
 On real processes there are `a_sector_is_rebuilt_from_a_repair_that_was_refused_before_its_last_holder_died`, `a_full_node_reseals_its_replaced_copy_in_place_as_the_second_replica`
-and `a_full_node_offers_a_copy_that_the_ledger_has_dropped_and_reseals_it_as_the_third`.
+and `a_full_node_offers_a_copy_that_the_ledger_has_dropped_and_reseals_it_as_the_third`. With the binary of b1aef5fb, the last two wait in vain for the new replica.
 
 ## The cost
 

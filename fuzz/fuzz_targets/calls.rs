@@ -28,6 +28,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Read>,
     call::<ListRoots>,
     call::<ListBatches>,
+    call::<ListCertified>,
     call::<ListHeldRoots>,
     call::<FindReplicas>,
     call::<ListNodes>,

@@ -6,10 +6,11 @@ use std::fs;
 
 use bytes::Bytes;
 use protocol::calls::question::{Locate, SectorsOf};
-use protocol::{Profile, Receipt, SectorId};
+use protocol::{Certified, Contents, Profile, Receipt, Saved, SectorId};
 use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
 };
+use tokio::time::timeout;
 
 use crate::audit::{AUDIT, report};
 use crate::endings::{close_sectors, renew, sectors_of};
@@ -51,8 +52,14 @@ impl Scene {
             for name in EARLY {
                 early.push(save(name, bytes.clone()).await.ok()?);
             }
+            let holder = &rig.holders(&early[0])[0];
+            let are_certified = async || early.iter().all(|it| has_certificate(holder, it));
+            // They do not come if the segment has been sealed.
+            timeout(rig.profile().window() / 2, wait_for("certificates", are_certified))
+                .await
+                .ok()?;
             _ = fs::remove_dir_all(rig.path("backup"));
-            rig.holders(&early[0])[0].snapshot(&rig.path("backup")).await;
+            holder.snapshot(&rig.path("backup")).await;
             s3.delete(BUCKET, &format!("{folder}deleted")).await.ok()?;
             let overwrite = save("overwritten", random_bytes(1000)).await.ok()?;
             let segments =
@@ -115,6 +122,16 @@ impl Scene {
     }
 }
 
+/// Whether a node has the certificate of the batch with this file's entry.
+fn has_certificate(node: &Process, receipt: &Receipt) -> bool {
+    let files = fs::read_dir(node.data_dir.join("certificates-1")).unwrap().flatten();
+    let mut certificates =
+        files.filter_map(|it| codec::decode::<Certified<Saved>>(&fs::read(it.path()).ok()?).ok());
+    certificates.any(|it| {
+        matches!(it.statement.contents, Contents::Batch(it) if it.batch.hash == receipt.claim.record.batch)
+    })
+}
+
 fn segments_of(receipt: &Receipt) -> impl Iterator<Item = (SectorId, u32)> {
     let pieces = receipt.claim.pieces.iter().map(|piece| &piece.place);
     pieces.chain([&receipt.claim.record.place]).map(|place| (place.sector, place.index))
@@ -151,6 +168,26 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_h
     }
     scene.assert_every_version_is_readable().await;
     assert_eq!(usage(rig), charged);
+}
+
+#[tokio::test]
+async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue() {
+    let scene = Scene::start().await;
+    let (rig, s3, gateway) = (&scene.rig, scene.rig.s3(), &scene.rig.gateways()[0]);
+    gateway.kill().await;
+    let survivor = scene.strand().await;
+    gateway.empty_data_dir();
+    gateway.restart().await;
+    scene.wait_until_all_are_saved_again().await;
+    survivor.kill().await;
+    // Nothing says what the lost batches held, so a name's newest version is not known.
+    assert!(rig.read(&scene.key("deleted")).await.is_err());
+
+    let lost_sectors = vec![scene.early[0].claim.record.place.sector];
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
+    scene.assert_every_version_is_readable().await;
 }
 
 #[tokio::test]

@@ -85,11 +85,21 @@ impl Recovery {
 
     /// Every entry that exists in a segment. One that cannot be recovered does not hide the others.
     pub async fn entries(&self, segment: Found) -> Entries {
-        self.read_segment(segment).await.unwrap_or_else(|error| vec![Err(error)])
+        let error = match self.read_segment(&segment).await {
+            Ok(entries) => return entries,
+            Err(error) => error,
+        };
+        // The error stands, since the batches that are gone may have had entries too.
+        let mut entries = match self.survey.stranded_in(&segment, &error).await {
+            Ok(batches) => self.read_batches(&segment, batches, None).await,
+            Err(error) => vec![Err(error)],
+        };
+        entries.push(Err(error));
+        entries
     }
 
-    async fn read_segment(&self, segment: Found) -> Result<Entries, RecoverError> {
-        let batches = self.survey.batches_in(&segment).await?;
+    async fn read_segment(&self, segment: &Found) -> Result<Entries, RecoverError> {
+        let batches = self.survey.batches_in(segment).await?;
         // Each read of a sealed segment costs a decode of all of it, so it is read only once.
         let plaintext = match segment.sealed_root() {
             Some(root) if batches.len() > 1 => {
@@ -98,13 +108,21 @@ impl Recovery {
             }
             _ => None,
         };
+        Ok(self.read_batches(segment, batches.to_vec(), plaintext).await)
+    }
+
+    async fn read_batches(
+        &self,
+        segment: &Found,
+        batches: Vec<Batch>,
+        plaintext: Option<Bytes>,
+    ) -> Entries {
         let read = |batch: Batch| {
             let found = FoundBatch { segment: segment.clone(), batch };
             let bytes = plaintext.as_ref().map(|plaintext| plaintext.slice(batch.bytes()));
             async { self.read_directory(found, bytes).await.unwrap_or_else(|it| vec![Err(it)]) }
         };
-        let reads = stream::iter(batches.to_vec()).map(read).buffered(BATCHES_AT_ONCE);
-        Ok(reads.concat().await)
+        stream::iter(batches).map(read).buffered(BATCHES_AT_ONCE).concat().await
     }
 
     /// `bytes` are the batch's, if they are at hand.

@@ -1,6 +1,6 @@
 //! Learning where the gateway's batches are saved, since entries name them only by their hashes.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -46,6 +46,8 @@ struct Listing {
     sealed: Option<Arc<SealedPrefix>>,
     /// The batches of each of its segments, once they have been asked for.
     batches: Vec<OnceCell<Result<Arc<[Batch]>, RecoverError>>>,
+    /// For each segment that could not be read whole, the batches that holders have certificates for.
+    stranded: Vec<OnceCell<BTreeMap<Batch, Certified<Saved>>>>,
 }
 
 /// It is `None` if nothing is saved in the sector.
@@ -165,7 +167,9 @@ impl Survey {
         }
         unlisted.retain(|segment| lists_sealed || segment.sealed_root().is_none());
         let list = |segment: Found| async move {
-            Some((segment.sector.id, self.batches_in(&segment).await.err()?))
+            let error = self.batches_in(&segment).await.err()?;
+            let stranded = self.stranded_in(&segment, &error).await;
+            Some((segment.sector.id, stranded.err().unwrap_or(error)))
         };
         let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
         failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
@@ -207,7 +211,8 @@ impl Survey {
             count => Some(self.archive.sealed_prefix(id, count).await?),
         };
         let count = (info.segments as usize).max(sealed.as_ref().map_or(0, |it| it.roots.len()));
-        Ok(Listing { id, is_open: info.open, sealed, batches: vec![OnceCell::new(); count] })
+        let (batches, stranded) = (vec![OnceCell::new(); count], vec![OnceCell::new(); count]);
+        Ok(Listing { id, is_open: info.open, sealed, batches, stranded })
     }
 
     /// The batches of a segment, in order.
@@ -228,6 +233,26 @@ impl Survey {
             Ok(batches.into())
         };
         segment.sector.batches[segment.index as usize].get_or_init(list).await.clone()
+    }
+
+    /// Those batches that can still be had of a segment that failed with this `error`. Its last copy
+    /// may be an old disk, with only the first of them.
+    pub(super) async fn stranded_in(
+        &self,
+        segment: &Found,
+        error: &RecoverError,
+    ) -> Result<Vec<Batch>, RecoverError> {
+        if error.is_general() {
+            return Ok(Vec::new());
+        }
+        let (id, index) = segment.position();
+        let fetch = || async {
+            let certified = self.archive.0.reader.certified_batches(id, index).await?;
+            self.index.add(certified.keys().map(|&batch| (id, index, batch)).collect()).await?;
+            Ok::<_, RecoverError>(certified)
+        };
+        let certified = segment.sector.stranded[index as usize].get_or_try_init(fetch).await?;
+        Ok(certified.keys().copied().collect())
     }
 
     async fn list_batches(&self, found: &Found) -> Result<Vec<Batch>, RecoverError> {
@@ -260,10 +285,14 @@ impl Survey {
     pub(crate) async fn certify(&self, found: &FoundBatch) -> Result<Certification, RecoverError> {
         let FoundBatch { segment, batch } = found;
         let sector = segment.sector.id;
+        let placed = PlacedBatch { segment: segment.index, batch: *batch };
+        let stranded = segment.sector.stranded[segment.index as usize].get();
+        if let Some(certificate) = stranded.and_then(|certified| certified.get(batch)) {
+            return Ok((Place::of_batch(sector, placed), Arc::new(certificate.clone())));
+        }
         let prefix = match segment.sealed_prefix() {
             Some(prefix) => prefix.clone(),
             None => {
-                let placed = PlacedBatch { segment: segment.index, batch: *batch };
                 match self.archive.0.network.certify_batch(sector, placed).await {
                     Ok(certificate) => {
                         return Ok((Place::of_batch(sector, placed), Arc::new(certificate)));

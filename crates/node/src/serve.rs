@@ -10,8 +10,8 @@ use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    ExpectBatches, FetchMasked, FetchPad, FreePads, FreePadsBySeal, ListBatches, MaskBatch,
-    SealSoon,
+    ExpectBatches, FetchMasked, FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified,
+    MaskBatch, SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::witness::RecallMark;
@@ -71,6 +71,10 @@ impl Node {
             )
             .route::<ListBatches>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("list_batches", node.list_batches(caller, call))
+            })
+            .route::<ListCertified>(|node: Arc<Self>, caller, call| {
+                node.clone()
+                    .timed("list_certified", node.tails.clone().list_certified(caller, call))
             })
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
                 node.discovery.find_replicas(&node.store, &node.masked, sector)

@@ -3,6 +3,7 @@
 //! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
+//! Its certificate is a file of the same name in another folder, and is never synced.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
@@ -18,7 +19,7 @@ use std::time::SystemTime;
 use daemon::lock;
 use itertools::Itertools;
 use proof::{Batch, Commitment, DataRoot, Opening, PAGE_BYTES, PageRoots, SealedRoot};
-use protocol::{PadId, PlacedBatch, PublicKey, ReplicaId, SectorId, Tick};
+use protocol::{Certified, PadId, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::file;
@@ -86,6 +87,7 @@ struct Index {
 /// A node's masked batches. Methods that touch the disk block.
 pub(crate) struct BatchStore {
     folder: PathBuf,
+    certificates: PathBuf,
     /// Never held across I/O, because proofs need it.
     index: Mutex<Index>,
     blanks: Mutex<Vec<PathBuf>>,
@@ -95,9 +97,10 @@ pub(crate) struct BatchStore {
 }
 
 impl BatchStore {
-    pub(super) fn new(folder: PathBuf, quarantine: Quarantine) -> Self {
+    pub(super) fn new(folder: PathBuf, certificates: PathBuf, quarantine: Quarantine) -> Self {
         Self {
             folder,
+            certificates,
             index: Mutex::default(),
             blanks: Mutex::default(),
             quarantine,
@@ -122,6 +125,9 @@ impl BatchStore {
         let is_orphan =
             |marker: &&PathBuf| matches!(marker.with_extension("").try_exists(), Ok(false));
         markers.iter().filter(is_orphan).for_each(|marker| file::remove(marker));
+        let kept: HashSet<_> = paths.iter().map(|path| self.certificate_path(path)).collect();
+        let certificates = file::list(&self.certificates)?.into_iter();
+        certificates.filter(|path| !kept.contains(path)).for_each(|path| file::remove(&path));
         Ok(())
     }
 
@@ -280,6 +286,27 @@ impl BatchStore {
             File::create(held.marker())?;
         }
         file::sync(&self.folder)
+    }
+
+    /// Keeps a batch's certificate for as long as the batch, if that is held.
+    pub(crate) fn keep_certificate(
+        &self,
+        key: &BatchKey,
+        certificate: &Certified<Saved>,
+    ) -> io::Result<()> {
+        let Some(held) = lock(&self.index).files.get(key).cloned() else { return Ok(()) };
+        file::ensure_folder(&self.certificates)?;
+        std::fs::write(self.certificate_path(&held.path), codec::encode(certificate))
+    }
+
+    /// A batch's certificate, if it is legible. Whoever relies on it checks the signature.
+    pub(crate) fn certificate(&self, key: &BatchKey) -> Option<Certified<Saved>> {
+        let held = lock(&self.index).files.get(key).cloned()?;
+        codec::decode(&std::fs::read(self.certificate_path(&held.path)).ok()?).ok()
+    }
+
+    fn certificate_path(&self, batch: &Path) -> PathBuf {
+        self.certificates.join(batch.file_name().unwrap_or_default())
     }
 
     /// Notes that a verifier is looking at a batch, so that it may be saved from now on. Says whether
@@ -451,7 +478,10 @@ impl BatchStore {
         };
         let files: Vec<_> = keys.iter().filter_map(&mut forget).collect();
         drop(index);
-        files.iter().for_each(|held| remove_with_marker(&held.path));
+        for held in files {
+            remove_with_marker(&held.path);
+            file::remove(&self.certificate_path(&held.path));
+        }
         keys
     }
 }

@@ -21,6 +21,7 @@ use crate::store::{Replica, SetAside, Store, StoreError};
 
 const PADS_FOLDER: &str = "pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
+const CERTIFICATES_FOLDER: &str = "certificates-1";
 
 /// A node's pads, and the batches that are masked with them.
 pub(crate) struct MaskedStore {
@@ -51,7 +52,8 @@ impl MaskedStore {
         let layout = store.layout();
         let quarantine = || Quarantine::in_folder(data_dir);
         let pads = PadStore::new(data_dir.join(PADS_FOLDER), layout.segment_bytes(), quarantine());
-        let batches = BatchStore::new(data_dir.join(BATCHES_FOLDER), quarantine());
+        let certificates = data_dir.join(CERTIFICATES_FOLDER);
+        let batches = BatchStore::new(data_dir.join(BATCHES_FOLDER), certificates, quarantine());
         let masked = Self { pads, batches, layout, store, network, node };
         masked.scan().map(|()| masked)
     }

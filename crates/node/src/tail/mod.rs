@@ -5,6 +5,7 @@
 //! pads on offer. All of them go only by the disk and the ledger's list, so they resume after a crash.
 
 mod backlog;
+mod certificates;
 mod custody;
 mod intake;
 mod lending;
@@ -197,8 +198,10 @@ impl TailKeeper {
         commits: mpsc::Sender<sealing::Commit>,
     ) {
         let mut unlisted = tail.clone();
+        let TailSegment { replica, segment, .. } = *tail.borrow();
         tokio::select! {
             () = self.keep_masked(tail.clone()) => {}
+            never = self.keep_certificates(replica, segment) => match never {},
             () = self.keep_sealed(tail, commits) => {}
             () = async { while unlisted.changed().await.is_ok() {} } => {}
         }

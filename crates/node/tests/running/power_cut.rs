@@ -110,7 +110,13 @@ async fn a_power_cut_at_any_moment_loses_nothing_that_was_signed_for_or_committe
     let root = rig.folder.path().canonicalize().unwrap().join("watched");
     fs::create_dir(&root).unwrap();
     *lock(&WATCH) = Some(Watch { root: root.clone(), images: Vec::new(), seen: HashMap::new() });
-    rig.nodes[0].config.data_dir = root.join("data");
+    // A node makes a missing data folder only beside its key.
+    let key_file = rig.nodes[0].config.key_file.clone();
+    let move_to = |config: &mut Config, home: &Path| {
+        (config.data_dir, config.key_file) = (home.join("data"), home.join("key"));
+        fs::copy(&key_file, &config.key_file).unwrap();
+    };
+    move_to(&mut rig.nodes[0].config, &root);
     rig.restart(0).await;
     until(async || rig.free_pads(0).await == PADS).await;
 
@@ -127,7 +133,7 @@ async fn a_power_cut_at_any_moment_loses_nothing_that_was_signed_for_or_committe
     for (moment, image) in images.iter().enumerate() {
         let left = root.with_file_name(format!("cut-{moment}"));
         image.write_out(root.metadata().unwrap().ino(), &left);
-        rig.nodes[0].config.data_dir = left.join("data");
+        move_to(&mut rig.nodes[0].config, &left);
         rig.restart(0).await;
         let chunks = 0..(SEGMENT_BYTES / CHUNK_BYTES) as u32;
         let batch = Some(masked.placed.batch);

@@ -221,36 +221,3 @@ async fn a_last_survivor_whose_disk_is_older_than_the_sector_s_end_is_a_source_f
     rig.assign_repair(3);
     until(async || rig.holds(3, 3).await).await;
 }
-
-/// Repair copies whole segments, and the rest of this one came after the disk was backed up.
-/// Only a gateway that still has the receipts can save the batch again.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the batch got no new replica")]
-async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue() {
-    let mut rig = Rig::with_data().await;
-    let page = first_batch(3, plaintext(3).slice(..PAGE_BYTES));
-    let batch = rig.mask(0, page).await.unwrap().placed.batch;
-    let later = proof::Batch::of(1, &plaintext(4)[..PAGE_BYTES]).unwrap();
-    let mut all = roots(3);
-    all.push(Layout::new(SEGMENT_BYTES).unwrap().data_root(&[batch, later]));
-    rig.stop(1).await;
-    rig.stop(2).await;
-    rig.edit_sector(|sector| {
-        sector.segments = 4;
-        sector.data_root = SectorRoot::of(&all);
-    });
-    rig.book().data_roots = Some(all);
-    rig.assign_repair(3);
-    until(async || rig.holds(3, 3).await).await;
-
-    let read = |node| Read {
-        replica: replica(node),
-        segment: 3,
-        batch: Some(batch),
-        chunks: 0..1,
-        grant: None,
-    };
-    rig.call(&rig.owner, 0, read(0)).await.unwrap();
-    let copied = until(async || rig.call(&rig.owner, 3, read(3)).await.is_ok());
-    timeout(rig.genesis.profile.window() * 3, copied).await.expect("the batch got no new replica");
-}

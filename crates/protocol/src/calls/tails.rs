@@ -8,8 +8,8 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    Lane, Masked, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Signed,
-    TailSegment, Within,
+    Certified, Lane, Masked, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId,
+    Signed, TailSegment, Within,
 };
 
 /// A sector's owner hands a node a batch. The node masks it, syncs it and signs, and does not wait
@@ -215,6 +215,20 @@ impl BatchList {
 call!(ListBatches, "node/batches/1" => Result<BatchList, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
+
+/// A sector's owner asks a node for the certificates of the batches that it holds masked in a segment.
+/// If no holder has the whole segment, nothing else shows that its first batches were saved.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListCertified {
+    /// The sector.
+    pub sector: SectorId,
+    /// The segment's index.
+    pub segment: u32,
+}
+
+call!(ListCertified, "node/certified/1" => Result<Vec<Certified<Saved>>, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = 8 << 20);
 
 /// What are the data roots of all of this sector's segments? `None` if it has none, or has ended.
 /// Holders [list](super::node::ListRoots) those that they have sealed, which spares the verifiers.

@@ -1,0 +1,75 @@
+//! Keeping each masked batch's certificate until its segment is sealed.
+//!
+//! A segment's data root is over all its batches. So if this disk is one day put back from a backup
+//! that has only the first of them, and is the last copy, only their certificates show that they were
+//! saved. The owner then [lists](ListCertified) those, and saves their files again.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use daemon::blocking;
+use futures::{StreamExt, stream};
+use net::Principal;
+use protocol::calls::node::NodeError;
+use protocol::calls::tails::ListCertified;
+use protocol::{Certified, PublicKey, ReplicaId, Saved};
+use tokio::time::sleep;
+
+use super::TailKeeper;
+use crate::masked::BatchKey;
+
+const CONCURRENT_FETCHES: usize = 4;
+
+impl TailKeeper {
+    /// Fetches the certificate of each batch of a segment, once it is known to be saved.
+    pub(super) async fn keep_certificates(&self, replica: ReplicaId, segment: u32) -> Infallible {
+        let mut kept = HashSet::new();
+        while self.store.segment(replica, segment).is_none() {
+            let held = self.masked.batches.in_segment(replica, segment).into_iter();
+            let saved = held.filter(|it| it.is_saved).map(|it| it.key);
+            // A batch that fills its segment has the data root as its hash.
+            let is_shared = |key: &BatchKey| key.placed.batch.pages < self.store.layout().pages();
+            let new: Vec<_> = saved.filter(|key| is_shared(key) && !kept.contains(key)).collect();
+            let fetches = stream::iter(new).map(|key| self.fetch_certificate(key));
+            let fetched: Vec<_> = fetches.buffer_unordered(CONCURRENT_FETCHES).collect().await;
+            kept.extend(fetched.into_iter().flatten());
+            sleep(self.profile().slot() / 2).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Returns the batch if its certificate is now on the disk.
+    async fn fetch_certificate(&self, key: BatchKey) -> Option<BatchKey> {
+        let certificate = self.network.certify_batch(key.replica.sector, key.placed).await.ok()?;
+        let masked = self.masked.clone();
+        let kept = blocking(move || masked.batches.keep_certificate(&key, &certificate)).await;
+        if let Err(error) = &kept
+            && self.throttle.allows("certificate", key.replica)
+        {
+            tracing::warn!(replica = %key.replica, %error, "cannot keep a batch's certificate yet");
+        }
+        kept.ok().map(|()| key)
+    }
+
+    /// Gives a sector's owner the certificates that are here for one of its segments.
+    pub(crate) async fn list_certified(
+        self: Arc<Self>,
+        caller: PublicKey,
+        ListCertified { sector, segment }: ListCertified,
+    ) -> Result<Vec<Certified<Saved>>, NodeError> {
+        let mut copies = self.masked.batches.segments_of(sector);
+        copies.retain(|&(_, index)| index == segment);
+        let &(first, _) = copies.first().ok_or(NodeError::NotFound)?;
+        (first.owner == caller).then_some(()).ok_or(NodeError::Unauthorised)?;
+        net::send_as(Principal::Member(caller)).map_err(|_| NodeError::Busy)?;
+        let _turn = self.masking.turn(caller).await?;
+        let masked = self.masked.clone();
+        let read = move || {
+            let batches = &masked.batches;
+            let held = copies.iter().flat_map(|(copy, _)| batches.in_segment(copy.id, segment));
+            held.filter_map(|it| batches.certificate(&it.key)).collect()
+        };
+        Ok(blocking(read).await)
+    }
+}
