@@ -77,9 +77,10 @@ async fn the_last_versions_come_back_under_their_names_and_deleted_files_do_not(
 }
 
 #[tokio::test]
-async fn an_unsafe_name_or_a_damaged_receipt_fails_only_its_own_file() {
+async fn a_name_that_cannot_be_written_or_a_damaged_receipt_fails_only_its_own_file() {
     let rig = three_nodes().start().await;
-    put(&rig, "sound", "kept").await;
+    put(&rig, "run", "").await;
+    put(&rig, "run/sound", "kept").await;
     put(&rig, rig.path("escaped").to_str().unwrap(), "outside").await;
     put(&rig, "table", "old").await;
     fs::write(put(&rig, "table", "new").await, "{").unwrap();
@@ -87,10 +88,14 @@ async fn an_unsafe_name_or_a_damaged_receipt_fails_only_its_own_file() {
 
     let ran = rig.cli(["get", "kept/lab", "out"]).await;
     ran.fails_with("failed, for the reasons above");
-    for cause in ["escaped` is not safe as a path", "s3://lab/table is left out"] {
+    for cause in [
+        "escaped` is not safe as a path",
+        "s3://lab/table is left out",
+        "a folder has the same name",
+    ] {
         assert!(ran.stderr.contains(cause), "{ran:?}");
     }
-    assert_eq!(contents(&rig, "out").await, files("", &[("sound", "kept")]));
+    assert_eq!(contents(&rig, "out").await, files("", &[("run/sound", "kept")]));
     assert!(!rig.path("escaped").exists());
     rig.cli(["get", "out", "nothing"]).await.fails_with("there are no receipts");
 }

@@ -322,6 +322,10 @@ async fn a_file_that_is_named_like_a_folder_does_not_hide_it() {
     assert_eq!(renewed.len(), 3);
 
     rig.cli(["get", "s3://lab/run", "out"]).await.fails_with("both a file and a folder");
+    rig.cli(["get", "s3://lab", "all"])
+        .await
+        .fails_with("s3://lab/run: a folder has the same name");
+    assert!(rig.path("all/run/a").is_file() && rig.path("all/run/b").is_file());
     rig.cli(["get", "s3://lab/run/", "out"]).await.ok();
     rig.cli(["get", "s3://lab/run", "alone", "--only-file"]).await.ok();
     assert!(rig.path("out/b").is_file() && rig.path("alone").is_file());

@@ -120,7 +120,6 @@ impl DrawerOption {
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
         make_private(&folder).with_context(|| cannot_keep(&folder))?;
-        leave_unpinned(&folder).with_context(|| cannot_keep(&folder))?;
         Ok(Drawer { folder, checker: Checker::new(network), network })
     }
 
@@ -265,8 +264,14 @@ impl OwnDrawer {
 }
 
 impl Drawer {
+    /// Keeps a receipt that the lab had as a file, perhaps from a collaborator.
+    pub(super) fn keep_given(&self, receipt: &Receipt) -> Result<PathBuf> {
+        leave_unpinned(&self.folder).with_context(|| cannot_keep(&self.folder))?;
+        self.keep(receipt)
+    }
+
     /// Keeps a receipt, unless it is masked and the sealed one is here.
-    pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
+    fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
         let entry = &receipt.claim.entry;
         let path = self.path_of_version(&Place::of(receipt), entry.label.version, "receipt");
         let says_more = |kept: Receipt| {

@@ -86,15 +86,15 @@ impl Get {
             ));
         }
         let files = Place::only_files(all);
-        let listed: BTreeSet<_> = files.iter().map(|file| file.key.as_str()).collect();
-        let is_file = listed.contains(from.key.as_str());
+        let listed_keys: BTreeSet<_> = files.iter().map(|file| file.key.as_str()).collect();
+        let is_file = listed_keys.contains(from.key.as_str());
         ensure!(
-            from.is_folder() || listed.len() == 1 || !is_file,
+            from.is_folder() || listed_keys.len() == 1 || !is_file,
             "{from} is both a file and a folder: end it with `/` for the folder, or pass --only-file"
         );
-        let missing = drawer.missing(&kept, |key| listed.contains(key), &s3).await;
+        let missing = drawer.missing(&kept, |key| listed_keys.contains(key), &s3).await;
         missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
-        let files = from.require_some(files)?;
+        from.check_some(&files)?;
         // Otherwise the gateway could choose which of the destination's files are written.
         ensure!(
             from.is_folder()
@@ -109,6 +109,7 @@ impl Get {
         let downloads = stream::iter(&files).map(async |listed| {
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
+            check_not_a_folder(&file.key, &listed_keys).with_context(|| file.to_string())?;
             let path = match file.key.strip_prefix(&from.join("").key).filter(|_| !self.only_file) {
                 Some(name) => within(&self.path, name)?,
                 None => self.path_for_one(&file)?,
@@ -170,6 +171,7 @@ impl Get {
         let Latest { files, failures } = Latest::in_folder(folder, tenant, &checker)?;
         let size = |own: &Own| own.receipt.claim.entry.size_bytes();
         let transfer = Transfer::new(&checker, files.iter().map(|(_, own)| size(own)), out);
+        let names = files.iter().map(|(name, _)| name.as_str()).collect();
         let downloads = stream::iter(&files).map(async |(name, own)| {
             let (receipt, end) = (&own.receipt, size(own));
             let share = transfer.progress.share(end);
@@ -178,6 +180,7 @@ impl Get {
                 Ok(reader.read(&receipt.claim, start..end).err_into())
             };
             let fetched = async {
+                check_not_a_folder(name, &names)?;
                 let path = within(&self.path, name)?;
                 let (done, _) = fetch(receipt.clone(), None, rest, &path, &transfer, share).await?;
                 transfer.show(done, &path, receipt, Some(&own.path))
@@ -210,7 +213,7 @@ impl Get {
             let (done, receipt) =
                 fetch(receipt.clone(), spared, rest, &path, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
-            let kept = may_keep.then(|| drawer.keep(&receipt)).transpose()?;
+            let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
         };
         transfer.finish(&drawer, stream::once(fetched)).await
@@ -251,6 +254,16 @@ fn empty_folders(all: &[Listed]) -> impl Iterator<Item = &str> {
         .zip(next_keys)
         .filter(|(file, next)| is_marker(file) && !next.starts_with(&file.key))
         .map(|(file, _)| file.key.as_str())
+}
+
+/// A disk cannot have both. If the file came first, it would keep out all that is in the folder.
+fn check_not_a_folder(name: &str, all: &BTreeSet<&str>) -> Result<()> {
+    let folder = format!("{name}/");
+    ensure!(
+        all.range(folder.as_str()..).next().is_none_or(|next| !next.starts_with(&folder)),
+        "a folder has the same name, so fetch this file by itself, to another"
+    );
+    Ok(())
 }
 
 /// Whoever chose a name must not get to write outside the folder, nor over another file.

@@ -79,8 +79,12 @@ impl Place {
     }
 
     pub(super) fn require_some(&self, files: Vec<Listed>) -> Result<Vec<Listed>> {
+        self.check_some(&files).map(|()| files)
+    }
+
+    pub(super) fn check_some(&self, files: &[Listed]) -> Result<()> {
         ensure!(!files.is_empty(), "there is no file or folder at {self}: check the name");
-        Ok(files)
+        Ok(())
     }
 
     /// The gateway's receipt for this name, not yet checked.

@@ -6,6 +6,7 @@
 //! unless the lab names that tenant itself.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
@@ -47,12 +48,14 @@ pub(super) fn tenant_of(receipt: &Receipt) -> TenantId {
     }
 }
 
-/// Marks an empty folder as nobody's, so that a collaborator's receipt does not make it theirs.
+/// Marks a folder that has no buckets as nobody's, so that a collaborator's receipt does not make it
+/// theirs. No bucket's name begins with a dot.
 pub(super) fn leave_unpinned(folder: &Path) -> Result<()> {
-    match folder.read_dir()?.next() {
-        None => write_json(&folder.join(PIN), &None::<TenantId>),
-        Some(_) => Ok(()),
+    let is_used = |name: OsString| name == PIN || !name.as_encoded_bytes().starts_with(b".");
+    if folder.read_dir()?.flatten().any(|it| is_used(it.file_name())) {
+        return Ok(());
     }
+    write_json(&folder.join(PIN), &None::<TenantId>)
 }
 
 /// The tenant that a folder is pinned to, if any.
