@@ -1,5 +1,7 @@
 # `audit` left out files that the lab had saved with another access key
 
+*This page describes the code at b1aef5fb, which has since been removed.* [A later page](checking-not-guessing.md) has the fix for what remained.
+
 **Who found it.** It was a known remainder of [an earlier fix](bug-audit-wrong-verdicts.md).
 
 **How it showed.** A dishonest gateway gave a lab's second key another tenant's name. An audit with the first key left out every file that the second had saved, warned, and exited 0. So did `get` and `renew` of the folder.

@@ -1,5 +1,7 @@
 # After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions
 
+*This page describes the code at b1aef5fb, which has since been removed.* [A later page](checking-not-guessing.md) has the fix for what remained.
+
 **Who found it.** An independent check found it by reading, and the test below confirmed it.
 
 **How it showed.** `rm` was killed, or lost its link, with up to 128 deletions in flight. The gateway carried them out. Every later `audit`, `get` and `renew` then failed, saying that the lab had not removed those files.

@@ -1,5 +1,7 @@
 # `get` with a masked receipt replaced the sealed one
 
+*This page describes the code at b1aef5fb, which has since been removed.* [A later page](checking-not-guessing.md) has the fix for what remained.
+
 **Who found it.** It was found by reading, and the test below confirmed it.
 
 **How it showed.** A lab ran `put --wait-sealed`, and later `get` with a copy of the file's first, masked receipt. Its folder of receipts then no longer showed that the file had been sealed. The file itself was not at risk.
