@@ -16,6 +16,8 @@
 
 **Why not 2f+1 everywhere.** Every request would wait for the third verifier, and with one down for the slowest of the rest. Answers that change each slot would also have to match on all three. We did not measure that.
 
+**A wrong first version** asked 2f+1 whatever the news. In a halt, `audit` then said only that the verifiers gave no answer, where the two that were left could have said that the proofs were stale. `freshness::a_halted_ledger_fails_the_audit_until_proofs_resume` caught it. Bad news now takes f+1, and only good news is confirmed.
+
 **The cost.** A client that reaches only f+1 verifiers can no longer pass an audit, and a node that starts in that state seals nothing until it reaches more.
 
 **The test** is `old_answers::two_verifiers_of_four_neither_call_a_file_safe_nor_give_a_node_its_first_list`. It shows that two verifiers are not believed. It does not stage a liar that replays an old answer.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use client::health::{Footprint, HealthChecker, HealthError};
+use client::health::{Condition, Footprint, HealthChecker, HealthError};
 use client::{Network, NoAnswer, Reader};
 use protocol::SecretKey;
 use protocol::calls::tails::TailsOf;
@@ -31,7 +31,8 @@ async fn two_verifiers_of_four_neither_call_a_file_safe_nor_give_a_node_its_firs
         |network: &Network, timeout| HealthChecker::new(Reader::new(network.clone()), timeout);
     checker(&rig.network(), PATIENCE).check_file_and_repairs(&file).await.unwrap();
     rig.network().next_tails(None).await.unwrap();
-    checker(&half, PATIENCE).check_file(&file).await.unwrap();
+    let health = checker(&half, PATIENCE).check_file(&file).await.unwrap();
+    assert!(health.condition() == Condition::Proven);
     half.ask(&TailsOf { node: half.key().public(), known: None }, PATIENCE).await.unwrap();
 
     let impatient = checker(&half, Duration::from_secs(10));

@@ -124,12 +124,15 @@ impl HealthChecker {
 
     /// The same, for telling a lab that its file is safe. A repair with a faked segment passes its
     /// proofs, so it counts as proven only once the verifiers say that they have decoded all of it.
-    /// The lab may then delete its own copy, so this takes the word of 2f+1.
+    /// The lab may then delete its own copy, so good news takes the word of 2f+1.
     pub async fn check_file_and_repairs(
         &self,
         footprint: &Footprint,
     ) -> Result<FileHealth, HealthError> {
-        let mut health = self.check_proofs(footprint, Asked::Quorum).await?;
+        let mut health = self.check_file(footprint).await?;
+        if health.condition() == Condition::Proven {
+            health = self.check_proofs(footprint, Asked::Quorum).await?;
+        }
         for sector in &mut health.0 {
             let Some((custody, states)) = &mut sector.custody else { continue };
             for (keeper, state) in custody.keepers.iter().zip(states) {
