@@ -3,12 +3,13 @@
 import time
 from datetime import timedelta
 from email.utils import formatdate
+from urllib.parse import unquote_plus
 
 from answers import DATA, Bare
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from lab import ENDPOINT, KEY, at_once, client, md5, send
+from lab import ENDPOINT, KEY, at_once, client, crc32, md5, send
 
 
 class Names(Bare):
@@ -29,6 +30,12 @@ class Names(Bare):
         for key, left in [("&amp;#129516;", ["f", "🧬\x01"]), ("&#129516;&#1;", ["f"])]:
             self.ask("POST", "?delete=", body=f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode())
             self.assertEqual(self.keys(), left)
+
+    def test_a_listing_s_prefix_is_right_for_a_client_that_decodes_it(self) -> None:
+        for query in ["", "list-type=2&", "versions=&", "uploads=&"]:
+            listing = self.ask("GET", f"?{query}encoding-type=url&prefix=a%2Bb%20%2541%01")
+            prefixes = [unquote_plus(it.text or "") for it in listing.inside() if it.tag == "Prefix"]
+            self.assertEqual(prefixes, ["a+b %41\x01"], query)
 
 
 class Values(Bare):
@@ -88,6 +95,17 @@ class Values(Bare):
         self.refused("InvalidArgument", self.call, "list_multipart_uploads", KeyMarker="g", UploadIdMarker="no")
         self.refused("InvalidArgument", self.call, "get_object_attributes", "f", ObjectAttributes=["Colour"])
 
+    def test_documents_may_be_written_as_other_sdks_write_them(self) -> None:
+        upload = self.call("create_multipart_upload", "g")["UploadId"]
+        self.call("upload_part", "g", UploadId=upload, PartNumber=1, Body=DATA, ChecksumAlgorithm="CRC32")
+        part = f"<Part><PartNumber>1</PartNumber><ETag>&#34;{md5(DATA)}&#34;</ETag></Part>"
+        listed = f"<CompletedMultipartUpload>{part}</CompletedMultipartUpload>".encode()
+        for claimed, status in [(b"other", 400), (DATA, 200)]:
+            done = self.ask("POST", f"/g?uploadId={upload}", {"x-amz-checksum-crc32": crc32(claimed)}, listed)
+            self.assertEqual(done.status, status)
+        quiet = b"<Delete><Quiet>True</Quiet><Object><Key>f</Key></Object></Delete>"
+        self.assertEqual((self.ask("POST", "?delete=", body=quiet).order(), self.keys()), ("", ["g"]))
+
     def test_an_expected_owner_is_checked_and_tells_a_stranger_nothing(self) -> None:
         source = {"CopySource": f"{self.bucket}/f"}
         self.call("copy_object", "g", ExpectedBucketOwner="lab", ExpectedSourceBucketOwner="lab", **source)
@@ -97,12 +115,13 @@ class Values(Bare):
             self.assertEqual(self.ask("GET", "/f", {"x-amz-expected-bucket-owner": owner}, sign=False).status, 501)
 
     def test_a_presigned_url_may_carry_a_file_s_headers_but_none_can_be_added(self) -> None:
-        request = AWSRequest("PUT", f"{ENDPOINT}/{self.bucket}/g", params={"x-amz-meta-run": "7", "x-amz-tagging": "a=b"})
+        hoisted = {"x-amz-meta-run": "7", "x-amz-tagging": "a=b", "Content-Type": "text/csv"}
+        request = AWSRequest("PUT", f"{ENDPOINT}/{self.bucket}/g", params=hoisted)
         S3SigV4QueryAuth(Credentials(*KEY), "s3", "us-east-1").add_auth(request)
-        wanted = {"Bucket": self.bucket, "Key": "g", "Metadata": {"run": "7"}, "Tagging": "a=b"}
+        wanted = {"Bucket": self.bucket, "Key": "g", "Metadata": {"run": "7"}, "Tagging": "a=b", "ContentType": "text/csv"}
         for url in [request.url, client(signature="s3").generate_presigned_url("put_object", wanted)]:
             self.assertEqual(send("PUT", url, body=DATA)[0], 200)
             got = self.call("get_object", "g")
-            self.assertEqual((got["Metadata"], got["TagCount"]), ({"run": "7"}, 1))
+            self.assertEqual((got["Metadata"], got["TagCount"], got["ContentType"]), ({"run": "7"}, 1, "text/csv"))
             self.assertEqual(send("PUT", f"{url}&x-amz-copy-source={self.bucket}%2Ff")[0], 403)
             self.assertEqual(send("PUT", url, {"x-amz-meta-run": "8"})[0], 403)

@@ -2,7 +2,6 @@
 aws() { aws2 "$@"; }
 aws --version | grep ^aws-cli/2
 export AWS_PAGER=
-. "$0/aws.sh"
 
 # Copies within the store, of a file that goes in one request and of one that goes in parts.
 head -c 8500000 /dev/urandom > in/parts
@@ -12,4 +11,5 @@ aws s3 sync "s3://$BUCKET/first" "s3://$BUCKET/second"
 aws s3 mv --recursive "s3://$BUCKET/second" "s3://$BUCKET/third"
 aws s3 sync "s3://$BUCKET/third" moved
 same in moved
+fetch "$(aws s3 presign "s3://$BUCKET/third/large")" | cmp - in/large
 test "$(aws s3api head-object --bucket "$BUCKET" --key third/parts --query Metadata.run --output text)" = 17

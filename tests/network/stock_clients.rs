@@ -46,7 +46,7 @@ async fn the_aws_cli_syncs_shares_and_restores_versions() {
 }
 
 #[tokio::test]
-async fn version_2_of_the_aws_cli_does_the_same_and_copies_within_the_store() {
+async fn version_2_of_the_aws_cli_syncs_copies_and_moves_within_the_store() {
     try_out("aws2").await;
 }
 

@@ -74,7 +74,8 @@ impl Api {
         };
 
         let parts = choose(listed, parts)?;
-        let file = assemble(upload, plan, &parts);
+        let scheme = plan.scheme.or_else(|| claimed_crc(request, &parts));
+        let file = assemble(upload, Plan { scheme, ..plan }, &parts);
         check_whole(request, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
@@ -135,6 +136,15 @@ fn choose(listed: &[CompletedPart], mut held: BTreeMap<i32, Part>) -> S3Result<V
         return Err(s3_error!(EntityTooSmall, "every part but the last is at least 5 MiB"));
     }
     Ok(parts)
+}
+
+/// An upload that began with no algorithm may still end with a CRC of the whole, if its parts have one.
+fn claimed_crc(request: &S3Request<Input>, parts: &[(i32, Part)]) -> Option<Scheme> {
+    let algorithm_of = |(_, part): &(i32, Part)| Some(part.checksum.as_ref()?.algorithm);
+    let algorithm = algorithm_of(parts.first()?).filter(|it| it.crc().is_some())?;
+    let is_claimed = request.headers.contains_key(algorithm.header());
+    (is_claimed && parts.iter().all(|part| algorithm_of(part) == Some(algorithm)))
+        .then_some(Scheme { algorithm, composite: false })
 }
 
 fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {

@@ -50,8 +50,8 @@ const CHUNKS: Names = "x-amz-decoded-content-length x-amz-trailer";
 /// which S3 allows. s3fs sends the directive with uploads as well as copies.
 const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-tagging \
     x-amz-website-redirect-location";
-/// s3cmd makes a copy with all the headers of the answer to its HEAD of the source.
-const ECHOED: Names = "x-amz-version-id x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
+/// s3cmd makes a copy with most headers of the answer to its HEAD of the source.
+const ECHOED: Names = "x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
 const WRITE_CONDITIONS: Names = "if-match if-none-match";
 const READ_CONDITIONS: Names =
     "if-match if-none-match if-modified-since if-unmodified-since if-range";

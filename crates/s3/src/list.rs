@@ -15,6 +15,7 @@ use super::Api;
 use super::headers::{etag, exact_timestamp, timestamp};
 use super::request::parse_version;
 use super::visit::Caller;
+use super::xml::is_illegal;
 
 const ESCAPED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
@@ -38,8 +39,7 @@ impl Api {
         let page = self.store.reads.list_objects(query).await?;
         Ok(ListObjectsOutput {
             name: Some(input.bucket),
-            // S3 leaves this one unencoded, and clients expect that.
-            prefix: Some(listing.query.prefix.clone()),
+            prefix: listing.spell_sparingly(&listing.query.prefix),
             marker: listing.spell(&input.marker.unwrap_or_default()),
             max_keys,
             is_truncated: Some(page.next.is_some()),
@@ -175,6 +175,16 @@ impl Listing {
 
     fn spell(&self, key: &str) -> Option<String> {
         Some(if self.encoded { utf8_percent_encode(key, ESCAPED).to_string() } else { key.into() })
+    }
+
+    /// For the prefix of the first kind of listing, which the Java SDK decodes and boto3 does not.
+    /// Only what would otherwise be misread is encoded.
+    fn spell_sparingly(&self, key: &str) -> Option<String> {
+        let spell = |it: char| match matches!(it, '%' | '+') || is_illegal(it) {
+            true => self.spell(&it.to_string()),
+            false => Some(it.into()),
+        };
+        key.chars().map(spell).collect()
     }
 
     fn delimiter(&self) -> Option<String> {

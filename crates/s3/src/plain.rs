@@ -59,7 +59,10 @@ pub(crate) fn headers(method: &Method, sent: &HeaderMap) -> HeaderMap {
             name if name.ends_with("modified-since") || name.ends_with("modified-time") => {
                 date(value_text).and_then(http_date)
             }
-            name if name.ends_with("-match") && value_text.parse::<ETagCondition>().is_err() => {
+            name if name.ends_with("-match")
+                && method.is_safe()
+                && value_text.parse::<ETagCondition>().is_err() =>
+            {
                 Some(format!("\"{value_text}\""))
             }
             _ => None,
@@ -101,24 +104,38 @@ pub(crate) fn http_date(time: Timestamp) -> Option<String> {
     DateTimePrinter::new().timestamp_to_rfc9110_string(&time).ok()
 }
 
-/// Only the documents of a batch delete and of tags can have any character. This reads none of the
-/// body, since the request has yet to be let in.
-pub(crate) fn body(method: &Method, uri: &Uri, mut sent: Body) -> Body {
-    let has_names = (method == Method::POST && parameter(uri, "delete").is_some())
-        || (method == Method::PUT && parameter(uri, "tagging").is_some());
-    if !has_names {
+/// Rewrites the documents that clients write in many ways. This reads none of the body, since the
+/// request has yet to be let in.
+pub(super) fn body(method: &Method, uri: &Uri, mut sent: Body) -> Body {
+    let has = |name| parameter(uri, name).is_some();
+    let is_document = (method == Method::POST && (has("delete") || has("uploadId")))
+        || (method == Method::PUT && has("tagging"));
+    if !is_document {
         return sent;
     }
-    let document = futures::stream::once(async move {
-        let document = sent.store_all_limited(MAX_XML_BYTES).await?;
-        let plain = str::from_utf8(&document).ok().map(resolve_references);
-        Ok::<_, StdError>(Frame::data(plain.map_or(document, Bytes::from)))
+    let stream = futures::stream::once(async move {
+        let bytes = sent.store_all_limited(MAX_XML_BYTES).await?;
+        let plain = str::from_utf8(&bytes).ok().map(document);
+        Ok::<_, StdError>(Frame::data(plain.map_or(bytes, Bytes::from)))
     });
-    Body::http_body_unsync(StreamBody::new(document))
+    Body::http_body_unsync(StreamBody::new(stream))
+}
+
+/// The result is padded to the length that was sent, which `s3s` checks.
+fn document(xml: &str) -> String {
+    let synonyms = [
+        ("<CompletedMultipartUpload", "<CompleteMultipartUpload"),
+        ("</CompletedMultipartUpload", "</CompleteMultipartUpload"),
+        ("<Quiet>True<", "<Quiet>true<"),
+        ("<Quiet>False<", "<Quiet>false<"),
+    ];
+    let plain = synonyms.iter().fold(resolve_references(xml), |xml, it| xml.replace(it.0, it.1));
+    let padding = " ".repeat(xml.len().saturating_sub(plain.len()));
+    plain + &padding
 }
 
 /// `s3s` refuses a reference to a control character, or to one beyond U+FFFF such as an emoji, but
-/// takes the character itself. The document is padded, since its length is checked.
+/// takes the character itself.
 fn resolve_references(xml: &str) -> String {
     let mut pieces = xml.split("&#");
     let mut plain = pieces.next().unwrap_or_default().to_owned();
@@ -136,6 +153,5 @@ fn resolve_references(xml: &str) -> String {
             None => plain.extend(["&#", piece]),
         }
     }
-    let padding = " ".repeat(xml.len().saturating_sub(plain.len()));
-    plain + &padding
+    plain
 }

@@ -10,7 +10,7 @@ fn children(parent: &[u8]) -> &'static str {
     match parent {
         b"Delete" => "Object Quiet",
         b"Object" => "Key VersionId ETag LastModifiedTime Size",
-        b"CompleteMultipartUpload" => "Part",
+        b"CompleteMultipartUpload" | b"CompletedMultipartUpload" => "Part",
         b"Part" => {
             "PartNumber ETag ChecksumCRC32 ChecksumCRC32C ChecksumCRC64NVME ChecksumSHA1 \
              ChecksumSHA256"
