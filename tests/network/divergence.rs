@@ -149,7 +149,7 @@ async fn one_verifier_under_a_changed_rule_stops_without_a_wrong_answer_and_the_
     tokio::join!(assert_all_stop(&upgrade, changed), transfer).1.unwrap();
     upgrade.rig.save("meanwhile", &random_bytes(1000)).await;
     // With its disk emptied and its earlier answers all correct, only the others can tell it.
-    changed[0].empty_data_dir();
+    changed[0].lose_ledger();
     upgrade.start_with_changed_rule(&changed[0]).await;
     assert_all_stop(&upgrade, changed).await;
     upgrade.go_back().await;

@@ -36,6 +36,7 @@ pub(crate) async fn copy_aside(rig: &Rig, folders: &[&str], name: &str) {
         );
     }
     join_all(verifiers.iter().map(Process::restart)).await;
+    join_all(verifiers.iter().map(|verifier| wait_until_it_answers(rig, verifier))).await;
 }
 
 /// Renames each stopped verifier's folders to `FOLDER.current`, and puts `FOLDER.replacement` in their
@@ -66,7 +67,6 @@ fn mark_of(rig: &Rig, witness: &Process) -> Option<Certified<LogMark>> {
 async fn roll_back(rig: &Rig) -> Acknowledged {
     Acknowledged::prepare(rig).await;
     copy_aside(rig, &EVERYTHING, "snapshot").await;
-    wait_until_it_answers(rig, &rig.verifiers()[0]).await;
     let height = rig.verifiers()[0].metric("verifier_height").await as u64;
     for witness in rig.nodes().iter().chain(&rig.gateways()) {
         let is_later =

@@ -43,9 +43,9 @@ async fn verifiers_whose_disks_are_emptied_or_ruined_in_turn_forget_nothing() {
     rig.wait_for_windows(1).await;
     let verdicts = rig.verdicts().await;
     let harms: [fn(&Process); 5] = [
-        Process::empty_data_dir,
+        Process::lose_ledger,
         |verifier| verifier.corrupt("checkpoint"),
-        Process::empty_data_dir,
+        Process::lose_ledger,
         |verifier| verifier.corrupt("checkpoint"),
         |verifier| {
             Process { data_dir: verifier.dir.join("secrets/blocks"), ..verifier.clone() }

@@ -147,6 +147,14 @@ impl Process {
         }
     }
 
+    /// Deletes a stopped verifier's checkpoint, blocks and local backup, and leaves its keys and votes.
+    pub fn lose_ledger(&self) {
+        self.empty_data_dir();
+        for folder in ["secrets/blocks", "secrets/backup"] {
+            fs::remove_dir_all(self.dir.join(folder)).expect("a verifier's folder");
+        }
+    }
+
     /// Overwrites with noise, in place, every file in its `data_dir` whose name starts so. A node's
     /// sealed bytes are in `shelf-*`.
     pub fn corrupt(&self, name_prefix: &str) {

@@ -176,7 +176,7 @@ async fn a_founder_that_starts_on_the_chain_of_a_committee_that_is_gone_catches_
     }
 
     // With nobody to offer it a checkpoint, it begins to replay from the genesis.
-    std::fs::remove_dir_all(&rig.members[2].config.data_dir).unwrap();
+    rig.members[2].lose_ledger();
     rig.members[2].start();
     let resumptions = "verifier_stage_seconds_count{stage=\"recover\"}";
     eventually(async || rig.members[2].metric(resumptions).await).await;
@@ -194,7 +194,7 @@ async fn an_emptied_verifier_and_a_newcomer_catch_up_and_then_carry_the_network(
     }
     let (lab, old) = (rig.treasury.key().public(), rig.members[0].verifier.peer.key);
     rig.members[1].stop().await;
-    std::fs::remove_dir_all(&rig.members[1].config.data_dir).unwrap();
+    rig.members[1].lose_ledger();
     rig.members[1].start();
     assert!(eventually(async || rig.ask(1, &BalanceOf(lab)).await).await >= FUNDS);
 

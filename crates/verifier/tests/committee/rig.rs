@@ -80,6 +80,14 @@ impl Rig {
 }
 
 impl Member {
+    /// Deletes its checkpoint, blocks and local backup.
+    pub(crate) fn lose_ledger(&self) {
+        let Config { data_dir, secrets_dir, .. } = &self.config;
+        for folder in [data_dir.clone(), secrets_dir.join("blocks"), secrets_dir.join("backup")] {
+            std::fs::remove_dir_all(folder).unwrap();
+        }
+    }
+
     fn new(folder: &TempDir, index: usize) -> Self {
         let home = folder.path().join(index.to_string());
         let config = Config {

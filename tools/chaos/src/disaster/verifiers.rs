@@ -132,6 +132,7 @@ pub(super) async fn roll_back(mut scene: Scene<'_>) -> Result<()> {
     let before = scene.census();
     scene.stage.machines.lift(snapshots)?;
     scene.stage.machines.lift(killed)?;
+    scene.wait(scene.stage.profile.window() * DELETION_WINDOWS).await?;
     go_without_a_ledger(scene, &before).await
 }
 
@@ -189,6 +190,9 @@ async fn come_back_whole(mut scene: Scene<'_>, killed: usize) -> Result<()> {
     let before = scene.census();
     let outage = scene.assert(Fact::OnlyVerifiersFailed);
     scene.stage.machines.lift(killed)?;
+    if scene.stage.converge().await? {
+        scene.wait(scene.stage.profile.window() * DELETION_WINDOWS).await?;
+    }
     scene.recover().await?;
     scene.retract(outage);
     scene.retrieve_all(Route::Receipt).await?;

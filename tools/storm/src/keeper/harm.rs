@@ -26,7 +26,7 @@ pub(super) async fn crash(verifier: &Process) -> Result<()> {
 
 pub(super) async fn lose_disk(verifier: &Process) -> Result<()> {
     verifier.kill().await;
-    verifier.empty_data_dir();
+    verifier.lose_ledger();
     Ok(())
 }
 
