@@ -235,6 +235,60 @@ async fn a_gateway_that_kept_its_catalogue_doubts_no_file_however_long_it_was_do
     assert!(rig.read("live").await.unwrap() == bytes);
 }
 
+/// A stranger keeps all that `first` saved, no gateway runs from `then` until its entries have ended,
+/// and the catalogue is lost.
+async fn rebuild_after_outliving(first: &[&[&str]], then: &[&str]) -> Rig {
+    let profile = Profile { open_windows: 1, term_windows: 4, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    rig.save("file", &random_bytes(1000)).await;
+    for &words in first {
+        rig.aws(words).await.ok();
+    }
+    close_sectors(&rig).await;
+    renew_all(&rig).await;
+    rig.aws(then).await.ok();
+    rig.gateways()[0].kill().await;
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 2).await;
+    rig.gateways()[0].empty_data_dir();
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+    rig
+}
+
+/// An open bug, as are the next two. See `journal/bug-tombstone-ended-unseen.md`.
+#[tokio::test]
+#[should_panic(expected = "a closed bucket is open again")]
+async fn a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended() {
+    let acl = |acl| ["s3api", "put-bucket-acl", "--bucket", BUCKET, acl];
+    let rig = rebuild_after_outliving(&[&acl("--acl=public-read")], &acl("--acl=private")).await;
+    let shown = rig.aws(["s3api", "get-bucket-acl", "--bucket", BUCKET]).await;
+    assert!(!shown.stdout.contains("AllUsers"), "a closed bucket is open again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a deleted bucket is back")]
+async fn nor_does_it_show_a_bucket_whose_deletion_has_ended() {
+    let rig = rebuild_after_outliving(&[&["s3", "mb", "s3://old"]], &["s3", "rb", "s3://old"]).await;
+    assert!(rig.s3().list("old", "").await.is_err(), "a deleted bucket is back");
+}
+
+#[tokio::test]
+#[should_panic(expected = "old tags are back")]
+async fn nor_tags_whose_replacement_has_ended() {
+    let file = |call, last| ["s3api", call, "--bucket", BUCKET, "--key=file", last];
+    let [raw, reduced] = [
+        "--tagging=TagSet=[{Key=state,Value=raw}]",
+        "--tagging=TagSet=[{Key=state,Value=reduced}]",
+    ]
+    .map(|tags| file("put-object-tagging", tags));
+    let rig = rebuild_after_outliving(&[&raw], &reduced).await;
+    let list = ["s3api", "list-object-versions", "--bucket", BUCKET, "--output=text"];
+    let id = rig.aws(list.iter().chain(&["--query=Versions[0].VersionId"])).await.ok();
+    let version = format!("--version-id={}", id.trim());
+    let shown = rig.aws(file("get-object-tagging", &version)).await;
+    assert!(!shown.stdout.contains("raw"), "old tags are back");
+}
+
 /// Saves a version a second time under the gateway's key, behind its catalogue's back.
 async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt {
     let (config, mut registry) = (config(rig), Registry::default());
