@@ -268,7 +268,8 @@ async fn a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended() {
 #[tokio::test]
 #[should_panic(expected = "a deleted bucket is back")]
 async fn nor_does_it_show_a_bucket_whose_deletion_has_ended() {
-    let rig = rebuild_after_outliving(&[&["s3", "mb", "s3://old"]], &["s3", "rb", "s3://old"]).await;
+    let rig =
+        rebuild_after_outliving(&[&["s3", "mb", "s3://old"]], &["s3", "rb", "s3://old"]).await;
     assert!(rig.s3().list("old", "").await.is_err(), "a deleted bucket is back");
 }
 

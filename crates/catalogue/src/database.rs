@@ -10,6 +10,7 @@ use std::time::Instant;
 use std::{iter, thread};
 
 use daemon::lock;
+use futures::FutureExt;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -27,7 +28,7 @@ const WRITES_PER_COMMIT: usize = 256;
 
 type Labels = [(&'static str, &'static str); 1];
 /// Does its work, and returns the means to tell its caller how the commit went.
-type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>)> + Send>;
+type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>) + Send> + Send>;
 
 /// Where a catalogue is kept.
 #[derive(Clone)]
@@ -75,10 +76,14 @@ impl Database {
         let ((writes, queue), broken) =
             (mpsc::channel(WRITES_PER_COMMIT), CancellationToken::new());
         let on_break = broken.clone().drop_guard();
-        thread::Builder::new().name("catalogue".into()).spawn(move || {
-            write_all(&*writer, queue);
-            drop(on_break);
-        })?;
+        if daemon::is_simulated() {
+            tokio::spawn(write_all_in_tasks(writer, queue).map(|()| drop(on_break)));
+        } else {
+            thread::Builder::new().name("catalogue".into()).spawn(move || {
+                write_all(&*writer, queue);
+                drop(on_break);
+            })?;
+        }
         Ok(Self {
             idle_readers: Arc::new(Mutex::new(readers)),
             turns_to_read: Arc::new(Semaphore::new(READERS)),
@@ -155,16 +160,36 @@ impl Database {
 
 fn write_all(db: Db, mut queue: mpsc::Receiver<Job>) {
     while let Some(first) = queue.blocking_recv().filter(|_| !db.is_broken()) {
-        let begun = db.begin_writing().map(|()| db);
-        let jobs = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
-        let replies: Vec<_> = jobs.take(WRITES_PER_COMMIT).map(|job| job(begun.clone())).collect();
-        // PostgreSQL takes a commit of a failed transaction for a rollback, and says that all is well.
-        let committed = begun.and_then(|db| db.batch("SELECT 1; COMMIT"));
-        if committed.is_err() {
-            _ = db.batch("ROLLBACK");
-        }
-        replies.into_iter().for_each(|reply| reply(committed.clone()));
+        commit(db, first, &mut queue).into_iter().for_each(|reply| reply());
     }
+}
+
+/// The same for a simulation, in which a crash can come between a commit and its replies.
+async fn write_all_in_tasks(mut db: Box<dyn Connection>, mut queue: mpsc::Receiver<Job>) {
+    while let Some(first) = queue.recv().await {
+        let replies;
+        let work = move || (commit(&*db, first, &mut queue), db, queue);
+        (replies, db, queue) = daemon::blocking(work).await;
+        replies.into_iter().for_each(|reply| reply());
+    }
+}
+
+/// Does a job and those that wait behind it in one transaction, and returns the replies to send.
+fn commit(
+    db: Db,
+    first: Job,
+    queue: &mut mpsc::Receiver<Job>,
+) -> Vec<impl FnOnce() + Send + use<>> {
+    let begun = db.begin_writing().map(|()| db);
+    let jobs = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
+    let replies: Vec<_> = jobs.take(WRITES_PER_COMMIT).map(|job| job(begun.clone())).collect();
+    // PostgreSQL takes a commit of a failed transaction for a rollback, and says that all is well.
+    let committed = begun.and_then(|db| db.batch("SELECT 1; COMMIT"));
+    if committed.is_err() {
+        _ = db.batch("ROLLBACK");
+    }
+    let outcomes = iter::repeat(committed);
+    replies.into_iter().zip(outcomes).map(|(reply, outcome)| move || reply(outcome)).collect()
 }
 
 fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {

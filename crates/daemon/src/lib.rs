@@ -18,7 +18,7 @@ pub mod web;
 pub mod words;
 
 pub use addresses::{ListenError, is_dialable, listen};
-pub use blocking::blocking;
+pub use blocking::{blocking, is_simulated, simulate_blocking};
 pub use cache::Cache;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;

@@ -15,7 +15,7 @@ use crate::error::unreachable;
 use crate::pool::{Pool, Sender};
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::wire::{self, BodyError};
-use crate::{Error, Refusal};
+use crate::{Error, Refusal, Transport};
 
 /// Calls peers under one key. Clones share their connections.
 ///
@@ -27,6 +27,7 @@ pub struct Client {
     max_reply_bytes: usize,
     /// Set only in the clone that makes one patient call.
     progress: Option<Progress>,
+    transport: Option<Arc<dyn Transport>>,
 }
 
 /// A reply that has arrived and has not been looked at.
@@ -62,7 +63,13 @@ impl<C: Call> Encoded<C> {
 impl Client {
     /// A client that others will know by this key.
     pub fn new(key: &SecretKey) -> Self {
-        Self { pool: Arc::new(Pool::new(key)), max_reply_bytes: usize::MAX, progress: None }
+        let pool = Arc::new(Pool::new(key));
+        Self { pool, max_reply_bytes: usize::MAX, progress: None, transport: None }
+    }
+
+    /// A client that opens no connection.
+    pub fn over(transport: Arc<dyn Transport>, key: &SecretKey) -> Self {
+        Self { transport: Some(transport), ..Self::new(key) }
     }
 
     /// Runs all later connections of this client and its clones on one runtime. Otherwise each runs
@@ -135,6 +142,9 @@ impl Client {
 
     /// Connects ahead of need, or keeps a connection from being closed as idle.
     pub async fn warm(&self, peer: &Peer, lane: Lane, timeout: Duration) -> Result<(), Error> {
+        if self.transport.is_some() {
+            return Ok(());
+        }
         self.connection(peer, lane, timeout).await.map(drop)
     }
 
@@ -148,6 +158,11 @@ impl Client {
         body: Bytes,
         timeout: Duration,
     ) -> Result<Stamped<C>, Error> {
+        if let Some(transport) = &self.transport {
+            let reply = time::timeout(timeout, transport.deliver(peer, C::NAME, body)).await;
+            let bytes = reply.map_err(|_| Error::TimedOut)??;
+            return Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData });
+        }
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();

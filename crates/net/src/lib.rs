@@ -44,6 +44,7 @@ mod server;
 mod session;
 mod tls;
 mod traffic;
+mod transport;
 mod uplink;
 mod wire;
 
@@ -56,4 +57,5 @@ pub use router::{Handler, Router};
 pub use seats::{Seat, Seats};
 pub use server::{serve, source};
 pub use traffic::{received_bytes, sent_bytes};
+pub use transport::Transport;
 pub use uplink::{Principal, send_as};

@@ -27,7 +27,8 @@ impl StatementFile {
 
     /// With no file, this is a statement that counts nothing.
     pub(crate) async fn read(&self) -> Result<Statement, StatementError> {
-        let statement = match tokio::fs::read(&self.0).await {
+        let path = self.0.clone();
+        let statement = match daemon::blocking(|| std::fs::read(path)).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Statement::default()),
             json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
         };

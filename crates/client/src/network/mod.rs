@@ -73,12 +73,17 @@ pub enum NoAnswer {
 impl Network {
     /// Connects to nobody until asked. A long-running role also spawns [`Network::follow`].
     pub fn new(genesis: Genesis, key: &SecretKey) -> Self {
+        Self::with_client(genesis, key, net::Client::new(key))
+    }
+
+    /// The same, calling through a client that has this key.
+    pub fn with_client(genesis: Genesis, key: &SecretKey, client: net::Client) -> Self {
         Self(
             Arc::new(Shared {
                 committee: watch::Sender::new(genesis.committee.clone()),
                 genesis,
                 key: key.clone(),
-                client: net::Client::new(key),
+                client,
                 committee_confirmed: OnceCell::new(),
                 committee_checked: Mutex::default(),
                 committee_files: Mutex::default(),

@@ -232,20 +232,24 @@ impl Spool {
     }
 
     /// The uploads that have a folder. It removes the parts that were arriving at a gateway that died.
-    pub(crate) async fn uploads(&self) -> io::Result<Vec<Serial>> {
-        let (mut entries, mut uploads) = (fs::read_dir(&self.folder).await?, Vec::new());
-        while let Some(entry) = entries.next_entry().await? {
-            uploads.extend(entry.file_name().to_str().and_then(Serial::parse));
-            let age =
-                entry.metadata().await.ok().and_then(|file| file.modified().ok()?.elapsed().ok());
-            if self.own != self.folder && age > Some(ABANDONED_AFTER) {
-                _ = match entry.path() {
-                    path if is_pinned(&path) => fs::remove_dir_all(path).await,
-                    path => fs::remove_file(path).await,
-                };
+    pub(super) async fn uploads(&self) -> io::Result<Vec<Serial>> {
+        let (folder, is_shared) = (self.folder.clone(), self.own != self.folder);
+        daemon::blocking(move || {
+            let mut uploads = Vec::new();
+            for entry in std::fs::read_dir(folder)? {
+                let entry = entry?;
+                uploads.extend(entry.file_name().to_str().and_then(Serial::parse));
+                let age = entry.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+                if is_shared && age > Some(ABANDONED_AFTER) {
+                    _ = match entry.path() {
+                        path if is_pinned(&path) => std::fs::remove_dir_all(path),
+                        path => std::fs::remove_file(path),
+                    };
+                }
             }
-        }
-        Ok(uploads)
+            Ok(uploads)
+        })
+        .await
     }
 
     fn folder_of(&self, upload: Serial) -> PathBuf {
