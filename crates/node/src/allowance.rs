@@ -18,7 +18,7 @@ use crate::seal_queue::{SealQueue, cpu_time_of};
 const WAITING_PLACES: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 
-/// A [`Ration`] whose turns share a small part of the cores while any seal lacks ample slack. Work
+/// A [`Ration`] whose turns share a small part of the cores while any seal is short of time. Work
 /// beyond that waits, and then runs at normal priority, so a busy machine cannot starve it.
 pub(crate) struct Allowance<K: Copy + Eq + Hash> {
     turns: Ration<K>,
@@ -42,7 +42,7 @@ impl<K: Copy + Eq + Hash + Send + 'static> Allowance<K> {
 
     pub(crate) async fn permit(&self, caller: K, seals: &SealQueue) -> Result<Permit, NodeError> {
         let turn = self.turns.turn(caller).await?;
-        while !seals.has_ample_slack(Instant::now()) {
+        while seals.is_short_of_time() {
             if !self.reserve.is_spent(Instant::now()) {
                 return Ok(Permit { reserve: Some(self.reserve.clone()), ..turn.into() });
             }

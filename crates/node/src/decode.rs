@@ -98,7 +98,7 @@ pub(crate) struct Reserve {
 }
 
 impl Reserve {
-    /// For while every seal has ample slack: half of the node's cores.
+    /// For while no seal is short of time: half of the node's cores.
     pub(crate) fn ample(cores: f64, now: Instant) -> Self {
         Self { cores: cores / 2.0, kept: Duration::from_secs(30), spent_until: Mutex::new(now) }
     }

@@ -38,7 +38,6 @@ pub use node::Node;
 pub use reclaimer::DeletePermit;
 pub use retention::Trash;
 pub use run::run;
-pub use tail::RATION_PARTS;
 pub use vitals::{GetVitals, ProofTimes, Vitals};
 
 /// What a task returned, or `None` if it was cancelled because the runtime is shutting down. A panic

@@ -85,7 +85,7 @@ impl Node {
         let retention = Arc::new(blocking(move || Retention::open(&folder, &own_profile)).await);
         let cores = config.seal_cores.unwrap_or_else(Cores::of_this_machine);
         let threads = cores.threads();
-        let seal_queue = Arc::new(SealQueue::new(cores, metrics.seals.clone()));
+        let seal_queue = Arc::new(SealQueue::new(cores, profile, metrics.seals.clone()));
         let one_honest = genesis.committee.one_honest();
         let data_dir = config.data_dir.clone();
         let network_key = genesis.key;

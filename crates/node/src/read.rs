@@ -320,9 +320,9 @@ impl Node {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let began = Instant::now();
-        let reserve = match self.seal_queue.has_ample_slack(began) {
-            true => &self.reads.ample_reserve,
-            false => &self.reads.least_reserve,
+        let reserve = match self.seal_queue.is_short_of_time() {
+            true => &self.reads.least_reserve,
+            false => &self.reads.ample_reserve,
         };
         match party {
             Party::Verifier(_) | Party::Peer(_) => Some(work()),

@@ -7,7 +7,7 @@ use protocol::Profile;
 use seal::{Calibration, Kernel};
 
 use super::{Finding, Grade};
-use crate::tail::RATION_PARTS;
+use crate::seal_queue::RATION_PARTS;
 use crate::{Cores, DiskConfig};
 
 /// How long a seal is watched for. The rest of its time is worked out.

@@ -1,29 +1,65 @@
-//! What to seal next, and when. There are no threads or clocks here.
+//! How much to take on, what to seal next, and when. There are no threads or clocks here.
 //!
-//! A segment costs up to seven times less in a full batch than alone. So segments wait for each
-//! other, earliest deadline first, until the lanes are full or the slack is no longer ample.
-//! Those with no deadline fill the lanes that are left, and get a share of the batches if none are.
-//! Their batches hold up a ripe segment for at most a quarter of the time that it has left.
+//! Every decision compares the work that is owed, at the measured [`Pace`], with the time that is
+//! left. Their ratio is the *slack*: how many times longer the work could take and still be in time.
+//!
+//! - A node takes a segment only if all that it owes would be sealed well before that one is due.
+//! - A segment costs up to seven times less in a full batch than alone, so segments wait for each
+//!   other while their slack is ample.
+//! - Batches run earliest deadline first, one for each thread, and the others are paused.
+//! - Segments with no deadline fill the lanes that are left, and get a share of the batches.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use super::pace::{Pace, REPAIR_PARTS};
+use itertools::Itertools;
+use protocol::Profile;
 
-/// A batch starts while it could still take this many times longer than it lately has.
-pub(super) const AMPLE_SLACK: u32 = 3;
-/// With less than this, a batch is late: it gives way to nothing, and may take an extra thread.
-pub(super) const LEAST_SLACK: u32 = 2;
+use super::pace::{Pace, Sample};
+use crate::Cores;
+
+/// The ledger leaves a node at least one part in this many of a window to seal a segment.
+pub const RATION_PARTS: u32 = 4;
+/// Segments wait for others only while they have more slack than this.
+const AMPLE_SLACK: f64 = 3.0;
+/// A node never plans for less slack than this. Readers may take half of its cores.
+const LEAST_SLACK: f64 = 2.0;
+/// With less than this, a batch needs nearly a whole core.
+const DANGEROUS_SLACK: f64 = 1.25;
+/// A thread's lanes stay full only if its next batch can gather while this one runs.
+const BATCHES_TO_FILL_LANES: f64 = 1.5;
+/// No segment waits for others for longer than this many lone seals would take.
+const LONGEST_WAIT_SEALS: f64 = 10.0;
+/// The pace is an average over about this many slots.
+const PACE_SLOTS: u32 = 2;
+/// An idle node whose last seals were slowed by more than this looks whether that is over.
+const POOR_SLOWDOWN: f64 = 1.5;
+/// While a node has repairs to seal, one part in this many of its sealing is left for them.
+const REPAIR_PARTS: usize = 4;
 /// How many batches of tails earn the segments that have no deadline one turn to go first.
 const BATCHES_PER_TURN: usize = REPAIR_PARTS - 1;
 /// How many such turns can be saved up. That is enough for one whole replica, which on a busy node
 /// would otherwise take four times as long, and so decide how long a small flood lasts.
 const MOST_SAVED_TURNS: usize = 2;
 
+/// What a node seals with.
+#[derive(Debug, Clone, Copy)]
+pub struct Machine {
+    /// The cores that it may use.
+    pub cores: Cores,
+    /// How many segments one thread seals at once.
+    pub lanes: usize,
+    /// How long so many segments take on one thread, where one alone takes 1.
+    pub cost: fn(usize) -> f64,
+}
+
 /// A segment that waits to be sealed.
 #[derive(Debug)]
 pub struct Entry<T> {
     /// What it is sealed with.
     pub seal: seal::Params,
+    /// When it began to wait.
+    pub queued: Instant,
     /// When it must be sealed. Repairs and spare pads have no deadline.
     pub deadline: Option<Instant>,
     /// When it stops waiting for others, however much slack there is.
@@ -41,52 +77,97 @@ impl<T> Entry<T> {
     }
 }
 
-/// The segments that wait, and the number of batches that run.
+/// Names a batch from its start until [`Queue::finish`]. Batches with smaller ones run first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId {
+    urgency: Urgency,
+    number: u64,
+}
+
+impl BatchId {
+    /// Whether any of its segments has a deadline.
+    pub fn is_dated(self) -> bool {
+        self.urgency != Urgency::None
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Due(Instant),
+    None,
+}
+
+impl From<Option<Instant>> for Urgency {
+    fn from(deadline: Option<Instant>) -> Self {
+        deadline.map_or(Self::None, Self::Due)
+    }
+}
+
+/// A batch that is running or paused.
+#[derive(Debug)]
+struct Begun {
+    seal: seal::Params,
+    segments: usize,
+    /// How many of them have a deadline.
+    dated: usize,
+    /// Whether the earliest was still to come when it was queued, and so did not just mean "at once".
+    had_time: bool,
+    steps_left: u64,
+}
+
+/// The segments that wait, and the batches that have begun.
 #[derive(Debug)]
 pub struct Queue<T> {
-    threads: usize,
-    lanes: usize,
-    running: usize,
-    /// The running batches in which some segment has a deadline.
-    running_dated: usize,
-    /// The batches of tails whose turns have not been spent.
-    credit: usize,
+    machine: Machine,
+    slot: Duration,
+    window: Duration,
+    pace: Pace,
     /// By deadline.
     waiting: Vec<Entry<T>>,
+    begun: BTreeMap<BatchId, Begun>,
+    /// The segments that cannot be begun because they may still take more batches, by deadline.
+    filling: Vec<(Instant, seal::Params)>,
+    batches_begun: u64,
+    /// The batches of tails whose turns have not been spent.
+    credit: usize,
 }
 
 impl<T> Queue<T> {
-    /// An empty queue for so many threads, which each seal up to `lanes` segments at once.
-    pub fn new(threads: usize, lanes: usize) -> Self {
-        Self { threads, lanes, running: 0, running_dated: 0, credit: 0, waiting: Vec::new() }
-    }
-
-    pub(super) fn waiting(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub(super) fn has_dated(&self) -> bool {
-        self.waiting.first().is_some_and(|entry| entry.deadline.is_some())
-    }
-
-    pub(super) fn has_undated(&self) -> bool {
-        self.waiting.last().is_some_and(|entry| entry.deadline.is_none())
-    }
-
-    /// How many segments an idle thread lacks for a full batch.
-    pub(super) fn spare_lanes(&self) -> usize {
-        if self.running < self.threads { self.lanes.saturating_sub(self.waiting.len()) } else { 0 }
-    }
-
-    pub(super) fn is_idle(&self) -> bool {
-        self.running == 0
+    /// An empty queue, which takes nothing on until it has been given a sample.
+    pub fn new(machine: Machine, profile: &Profile) -> Self {
+        Self {
+            machine,
+            slot: profile.slot(),
+            window: profile.window(),
+            pace: Pace::new(profile.slot() * PACE_SLOTS),
+            waiting: Vec::new(),
+            begun: BTreeMap::new(),
+            filling: Vec::new(),
+            batches_begun: 0,
+            credit: 0,
+        }
     }
 
     /// Puts a segment in its place, by its deadline.
-    pub fn add(&mut self, entry: Entry<T>) {
-        let rank = |entry: &Entry<T>| (entry.deadline.is_none(), entry.deadline);
-        let position = self.waiting.partition_point(|other| rank(other) <= rank(&entry));
+    pub fn add(&mut self, mut entry: Entry<T>) {
+        let longest_wait = self.cpu_time(&entry.seal, 1).mul_f64(LONGEST_WAIT_SEALS);
+        entry.ripe = entry.ripe.min(entry.queued + longest_wait);
+        let urgency = Urgency::from(entry.deadline);
+        let position = self.waiting.partition_point(|it| Urgency::from(it.deadline) <= urgency);
         self.waiting.insert(position, entry);
+    }
+
+    /// Leaves time for a segment that is still filling.
+    pub(super) fn reserve(&mut self, deadline: Instant, seal: seal::Params) {
+        let position = self.filling.partition_point(|(other, _)| *other <= deadline);
+        self.filling.insert(position, (deadline, seal));
+    }
+
+    /// Undoes [`Self::reserve`].
+    pub(super) fn release(&mut self, deadline: Instant, seal: seal::Params) {
+        if let Some(position) = self.filling.iter().position(|it| *it == (deadline, seal)) {
+            self.filling.remove(position);
+        }
     }
 
     /// Drops the segments that nobody waits for any more.
@@ -99,69 +180,65 @@ impl<T> Queue<T> {
         self.waiting.iter_mut().for_each(|entry| entry.ripe = entry.ripe.min(by));
     }
 
-    /// Whether each segment that waits would be in time, if it and those before it took
-    /// [`AMPLE_SLACK`] times as long as they do with the cores to themselves.
-    pub(super) fn has_ample_slack(&self, pace: &Pace, now: Instant) -> bool {
-        let width = self.waiting.len().min(self.lanes);
-        self.waiting.chunks(self.threads * self.lanes).zip(1..).all(|(round, count)| {
-            let needed = pace.on_a_core(&round[0].seal, width) * count;
-            round[0].deadline.is_none_or(|deadline| now + needed * AMPLE_SLACK < deadline)
-        })
-    }
-
-    /// A batch to start now, all with one seal. Call [`Self::finish`] when it ends.
-    pub fn start(&mut self, pace: &Pace, now: Instant) -> Option<Vec<Entry<T>>> {
+    /// A batch to begin now, all with one seal.
+    pub fn start(&mut self, now: Instant) -> Option<(BatchId, Vec<Entry<T>>)> {
         let Entry { seal, deadline, .. } = *self.waiting.first()?;
-        let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(now));
-        let dated = self.waiting.partition_point(|entry| entry.deadline.is_some());
-        let rounds = dated.div_ceil(self.threads * self.lanes) as u32;
-        let needed = pace.at_worst(&seal, self.waiting.len().min(self.lanes)) * rounds;
-
-        let is_ready = self.waiting.len() >= self.lanes
-            || left <= needed * AMPLE_SLACK
+        let (threads, lanes) = (self.machine.cores.threads(), self.machine.lanes);
+        let slack = self.planned_slack(self.full_widths(), now);
+        let is_ready = self.waiting.len() >= lanes
+            || slack <= LEAST_SLACK
+            || !self.has_ample_slack(now)
             || self.waiting.iter().any(|entry| entry.ripe <= now);
-        let is_late = left <= needed * LEAST_SLACK;
-        let threads = if is_late { 2 * self.threads } else { self.threads };
-        // A batch with no deadline runs at low priority, so there is no telling when it will end.
+        let has_thread = self.begun.len() < threads;
         let is_pressing =
-            is_late || self.waiting.iter().any(|entry| entry.has_waited_for_a_thread(now));
-        let taken = if is_pressing { self.running_dated } else { self.running };
-        if !is_ready || taken >= threads {
+            slack <= LEAST_SLACK || self.waiting.iter().any(|it| it.has_waited_for_a_thread(now));
+        if !is_ready || !(has_thread || is_pressing && self.may_pause_one_for(deadline)) {
             return None;
         }
-        let idle_threads = self.threads.saturating_sub(self.running).max(1);
 
         // A steady stream of uploads must not starve the repairs, for which the ration leaves time.
+        let dated = self.dated().len();
         if let Some(&Entry { seal, .. }) = self.waiting.get(dated)
             && dated > 0
-            && self.running < self.threads
+            && has_thread
             && self.credit >= BATCHES_PER_TURN
-            && left > needed * AMPLE_SLACK
+            && slack > LEAST_SLACK
         {
+            let tails_may_ride =
+                self.planned_slack(Widths { first: lanes, others: lanes }, now) > LEAST_SLACK;
             self.credit -= BATCHES_PER_TURN;
-            let mut batch = self.take(dated, seal, self.lanes);
-            batch.extend(self.take(0, seal, self.lanes - batch.len()));
-            return Some(self.count_as_running(batch));
+            let mut batch = self.take(dated, seal, lanes);
+            if tails_may_ride {
+                batch.extend(self.take(0, seal, lanes - batch.len()));
+            }
+            return Some(self.begin(seal, batch));
         }
-
-        // Narrow batches cost more, but end sooner if there is a core for each.
-        let in_time = |width: &usize| pace.at_present(&seal, *width) * 3 / 2 <= left;
-        let share = dated.div_ceil(idle_threads);
-        let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
-        let is_harmless = |width: &usize| pace.at_worst(&seal, *width) * LEAST_SLACK < left;
-        let with_undated = (1..=width).take_while(is_harmless).count();
-        let width = width.min(dated).max(with_undated);
         if dated > 0 {
             self.credit = (self.credit + 1).min(MOST_SAVED_TURNS * BATCHES_PER_TURN);
         }
+        let width = if dated > 0 { self.width(now) } else { lanes };
         let batch = self.take(0, seal, width);
-        Some(self.count_as_running(batch))
+        Some(self.begin(seal, batch))
     }
 
-    fn count_as_running(&mut self, batch: Vec<Entry<T>>) -> Vec<Entry<T>> {
-        self.running += 1;
-        self.running_dated += usize::from(batch.iter().any(|entry| entry.deadline.is_some()));
-        batch
+    /// Whether a batch with this deadline would run at once. Paused batches stay in memory, so there
+    /// are no more of them with a deadline than there are threads.
+    fn may_pause_one_for(&self, deadline: Option<Instant>) -> bool {
+        let threads = self.machine.cores.threads();
+        let ahead = self.begun.keys().filter(|id| id.urgency <= deadline.into()).count();
+        ahead < threads && self.dated_batches().count() < 2 * threads
+    }
+
+    /// The widest batch that leaves every segment its slack, or else the one that leaves most. A
+    /// narrow batch ends sooner, but costs more, and so may delay those behind it.
+    fn width(&self, now: Instant) -> usize {
+        let lanes = self.machine.lanes;
+        let slack_after = |first| {
+            let slack = |others| self.planned_slack(Widths { first, others }, now);
+            slack(first).max(slack(lanes)).min(LEAST_SLACK)
+        };
+        let widths = (1..=lanes.min(self.waiting.len())).map(|width| (slack_after(width), width));
+        widths.max_by(|a, b| a.0.total_cmp(&b.0)).map_or(1, |(_, width)| width)
     }
 
     /// Takes the first segments with this seal, from this position in the queue on.
@@ -169,265 +246,261 @@ impl<T> Queue<T> {
         self.waiting.extract_if(from.., |entry| entry.seal == seal).take(most).collect()
     }
 
-    /// A batch has ended, sealed or not. It `was_dated` if any of its segments had a deadline.
-    pub fn finish(&mut self, was_dated: bool) {
-        self.running -= 1;
-        self.running_dated -= usize::from(was_dated);
+    fn begin(&mut self, seal: seal::Params, batch: Vec<Entry<T>>) -> (BatchId, Vec<Entry<T>>) {
+        let dated = batch.iter().filter(|entry| entry.deadline.is_some());
+        let earliest = dated.clone().min_by_key(|entry| entry.deadline);
+        let urgency = earliest.and_then(|entry| entry.deadline).into();
+        let id = BatchId { urgency, number: self.batches_begun };
+        self.batches_begun += 1;
+        let begun = Begun {
+            seal,
+            segments: batch.len(),
+            dated: dated.count(),
+            had_time: earliest.is_some_and(|entry| entry.deadline > Some(entry.queued)),
+            steps_left: seal.steps(),
+        };
+        self.begun.insert(id, begun);
+        (id, batch)
+    }
+
+    /// Whether more urgent batches have all the threads.
+    pub fn is_paused(&self, id: BatchId) -> bool {
+        self.begun.range(..id).count() >= self.machine.cores.threads()
+    }
+
+    /// Notes how fast some sealing went.
+    pub fn record(&mut self, sample: Sample, now: Instant) {
+        self.pace.record(sample, (self.machine.cost)(sample.segments), now);
+    }
+
+    /// Notes that a batch has taken so many more steps.
+    pub fn advance(&mut self, id: BatchId, steps: u64) {
+        self.begun.entry(id).and_modify(|it| it.steps_left = it.steps_left.saturating_sub(steps));
+    }
+
+    /// A batch has ended, sealed or not.
+    pub fn finish(&mut self, id: BatchId) {
+        self.begun.remove(&id);
+    }
+
+    /// The CPU time of a batch of so many segments. It is zero until something has been measured.
+    pub fn cpu_time(&self, seal: &seal::Params, segments: usize) -> Duration {
+        let lone_s = self.pace.lone_cpu_s(seal).unwrap_or(0.0);
+        Duration::from_secs_f64(lone_s * (self.machine.cost)(segments))
+    }
+
+    /// Whether the pace should be measured, because no batch is doing that. A segment may be waiting
+    /// for others on the strength of an old pace, or a poor one may be keeping all work away.
+    pub(crate) fn needs_probe(&self, seal: &seal::Params, has_tails: bool, now: Instant) -> bool {
+        let has_waited = |entry: &Entry<T>| entry.queued + self.slot * PACE_SLOTS <= now;
+        self.dated_batches().next().is_none()
+            && (self.dated().iter().any(has_waited)
+                || self.idle_ration(seal, 1) == 0
+                || !has_tails && self.pace.slowdown() > POOR_SLOWDOWN)
+    }
+
+    pub(super) fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.begun.is_empty()
+    }
+
+    /// How many segments an idle thread lacks for a full batch.
+    pub(crate) fn spare_lanes(&self) -> usize {
+        let has_thread = self.begun.len() < self.machine.cores.threads();
+        if has_thread { self.machine.lanes.saturating_sub(self.waiting.len()) } else { 0 }
+    }
+
+    fn dated(&self) -> &[Entry<T>] {
+        &self.waiting[..self.waiting.partition_point(|entry| entry.deadline.is_some())]
+    }
+
+    /// The batches that have begun and have a deadline, earliest first.
+    fn dated_batches(&self) -> impl Iterator<Item = (Instant, &Begun)> {
+        self.begun.iter().map_while(|(id, batch)| match id.urgency {
+            Urgency::Due(deadline) => Some((deadline, batch)),
+            Urgency::None => None,
+        })
+    }
+
+    fn cpu_s_left(&self, batch: &Begun) -> f64 {
+        let share_left = batch.steps_left as f64 / batch.seal.steps() as f64;
+        self.cpu_time(&batch.seal, batch.segments).as_secs_f64() * share_left
+    }
+}
+
+/// How the segments that wait would be split into batches.
+#[derive(Clone, Copy)]
+struct Widths {
+    first: usize,
+    others: usize,
+}
+
+/// A batch with a deadline, in a forecast.
+#[derive(Clone, Copy)]
+struct Job {
+    deadline: Instant,
+    cpu_s: f64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Filling,
+    Waiting,
+    Begun { had_time: bool },
+}
+
+/// Slack.
+impl<T> Queue<T> {
+    /// Whether some seal has less slack than was planned, so that others' work should give way.
+    pub(super) fn is_short_of_time(&self, now: Instant) -> bool {
+        self.measured_slack(|_| true, now) < LEAST_SLACK
+    }
+
+    /// Whether a batch that has begun needs nearly a whole core to be in time.
+    pub(crate) fn is_in_danger(&self, now: Instant) -> bool {
+        self.measured_slack(|it| it == Stage::Begun { had_time: true }, now) < DANGEROUS_SLACK
+    }
+
+    /// Others are held back only for a slowdown that has been measured, and for seals that can begin.
+    fn measured_slack(&self, counts: impl Fn(Stage) -> bool, now: Instant) -> f64 {
+        let jobs = self.jobs(self.full_widths(), now).filter(|job| job.stage != Stage::Filling);
+        self.least_slack(jobs, f64::INFINITY, counts, now)
+    }
+
+    /// Plans rely only on the node's own share of the cores, since its neighbours may soon be busy.
+    fn planned_slack(&self, widths: Widths, now: Instant) -> f64 {
+        let is_to_come = |stage| matches!(stage, Stage::Filling | Stage::Waiting);
+        self.least_slack(self.jobs(widths, now), self.machine.cores.get(), is_to_come, now)
+    }
+
+    fn has_ample_slack(&self, now: Instant) -> bool {
+        let (jobs, cores) = (self.jobs(self.full_widths(), now), self.machine.cores.get());
+        self.least_slack(jobs, cores, |stage| stage == Stage::Waiting, now) > AMPLE_SLACK
+    }
+
+    fn full_widths(&self) -> Widths {
+        Widths { first: self.machine.lanes.min(self.dated().len()), others: self.machine.lanes }
+    }
+
+    /// All that has a deadline, earliest first.
+    fn jobs(&self, Widths { first, others }: Widths, now: Instant) -> impl Iterator<Item = Job> {
+        let begun = self.dated_batches().map(|(deadline, batch)| Job {
+            deadline,
+            cpu_s: self.cpu_s_left(batch),
+            stage: Stage::Begun { had_time: batch.had_time },
+        });
+        let job = |entry: &Entry<T>, width| {
+            let cpu_s = self.cpu_time(&entry.seal, width).as_secs_f64();
+            Some(Job { deadline: entry.deadline?, cpu_s, stage: Stage::Waiting })
+        };
+        let first_job = self.waiting.first().and_then(|entry| job(entry, first));
+        let rest = self.dated().get(first..).unwrap_or_default().chunks(others);
+        let rest = rest.filter_map(move |batch| job(&batch[0], batch.len()));
+        let filling = self.filling.iter().filter(|(deadline, _)| now < *deadline).collect_vec();
+        let filling = filling.chunks(self.machine.lanes).map(|batch| Job {
+            deadline: batch[0].0,
+            cpu_s: self.cpu_time(&batch[0].1, batch.len()).as_secs_f64(),
+            stage: Stage::Filling,
+        });
+        begun.chain(first_job).chain(rest).chain(filling).sorted_by_key(|job| job.deadline)
+    }
+
+    /// The least slack of the jobs that count, if each in turn ran on the first thread that is free.
+    fn least_slack(
+        &self,
+        jobs: impl Iterator<Item = Job>,
+        cores: f64,
+        counts: impl Fn(Stage) -> bool,
+        now: Instant,
+    ) -> f64 {
+        let mut threads_s = vec![0.0_f64; self.machine.cores.threads()];
+        let place = |job: Job| {
+            let thread_s = threads_s.iter_mut().min_by(|a, b| a.total_cmp(b))?;
+            *thread_s += job.cpu_s;
+            counts(job.stage).then_some((job.deadline, *thread_s))
+        };
+        let ends = jobs.filter_map(place).collect_vec();
+        let slack = |(deadline, end_s): (Instant, f64)| {
+            let all_threads_s: f64 = threads_s.iter().map(|it| it.min(end_s)).sum();
+            let needed_s = (end_s * self.pace.slowdown()).max(all_threads_s / cores);
+            let left_s = deadline.saturating_duration_since(now).as_secs_f64();
+            if left_s > 0.0 { left_s / needed_s } else { 0.0 }
+        };
+        ends.into_iter().map(slack).fold(f64::INFINITY, f64::min)
+    }
+}
+
+/// The seals that a node has signed for and has not yet made.
+#[derive(Debug, Clone, Copy)]
+pub struct Owed {
+    /// All of them.
+    pub segments: usize,
+    /// Those that cannot be begun, because they may still take more batches.
+    pub filling: usize,
+}
+
+/// Admission. No answer here is larger than `most`, which bounds the search.
+impl<T> Queue<T> {
+    /// How many more segments the node may take now.
+    ///
+    /// A new segment is due in a window, and so after all the others. But it may be filling until
+    /// only a quarter of that is left, and so may all that are filling now.
+    pub fn headroom(&self, seal: &seal::Params, owed: Owed, most: usize) -> usize {
+        let at_the_last_moment = self.fitting(seal, self.window / RATION_PARTS, &[], most);
+        (self.ration(seal, most).saturating_sub(owed.segments))
+            .min(at_the_last_moment.saturating_sub(owed.filling))
+    }
+
+    /// How many seals the node may owe now, with those that have begun.
+    pub fn ration(&self, seal: &seal::Params, most: usize) -> usize {
+        // A tail that rides along with repairs must not count for their lanes too.
+        let own_s = |it: &Begun| self.cpu_s_left(it) * it.dated as f64 / it.segments as f64;
+        let ahead_s = Vec::from_iter(self.dated_batches().map(|(_, it)| own_s(it)));
+        let begun: usize = self.dated_batches().map(|(_, it)| it.dated).sum();
+        let has_repairs = self.dated().len() < self.waiting.len()
+            || self.begun.values().any(|it| it.dated < it.segments);
+        let horizon = self.horizon(seal);
+        let for_repairs = if has_repairs { horizon / REPAIR_PARTS as u32 } else { Duration::ZERO };
+        most.min(begun + self.fitting(seal, horizon - for_repairs, &ahead_s, most))
+    }
+
+    /// The same, if nothing were being sealed.
+    pub(crate) fn idle_ration(&self, seal: &seal::Params, most: usize) -> usize {
+        self.fitting(seal, self.horizon(seal), &[], most)
+    }
+
+    /// How much sealing the node may owe: a quarter of a window's worth. A processor whose lanes
+    /// cannot be kept full with that may owe more, as far as the least slack allows.
+    fn horizon(&self, seal: &seal::Params) -> Duration {
+        let for_lanes = self.cpu_time(seal, self.machine.lanes).mul_f64(BATCHES_TO_FILL_LANES);
+        for_lanes.clamp(self.window / RATION_PARTS, self.window.div_f64(LEAST_SLACK))
+    }
+
+    /// How many segments can be sealed in this time, behind batches with so many CPU seconds left.
+    fn fitting(&self, seal: &seal::Params, time: Duration, ahead_s: &[f64], most: usize) -> usize {
+        let Machine { cores, cost, .. } = self.machine;
+        let slowdown = self.pace.slowdown();
+        let is_quick_enough =
+            |lone_s: &f64| lone_s * slowdown <= (self.window / RATION_PARTS).as_secs_f64();
+        let Some(lone_s) = self.pace.lone_cpu_s(seal).filter(is_quick_enough) else { return 0 };
+        // Each thread must finish in time, and together they have only the node's cores.
+        let mut cores_s = time.as_secs_f64() * cores.get() - ahead_s.iter().sum::<f64>();
+        let mut total = 0;
+        for thread in (0..cores.threads()).rev() {
+            let busy_s: f64 = ahead_s.iter().skip(thread).step_by(cores.threads()).sum();
+            let free_s = cores_s.min(time.as_secs_f64() / slowdown - busy_s);
+            let count = (1..=most - total).take_while(|&it| cost(it) * lone_s <= free_s).count();
+            cores_s -= cost(count) * lone_s;
+            total += count;
+        }
+        // However small its share of the cores, an idle node has been seen to manage one in time.
+        total.max(ahead_s.is_empty().into()).min(most)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Cores;
-    use crate::seal_queue::pace::Load;
-
-    const SECOND: Duration = Duration::from_secs(1);
-    const SEAL: seal::Params = seal::Params::RIG;
-
-    /// One seal takes 4 s, up to eight take 6 s, and sixteen take 8 s.
-    fn pace() -> Pace {
-        let mut pace = Pace::new(|segments| match segments {
-            0 | 1 => segments as f64,
-            2..=8 => 1.5,
-            _ => 2.0 * segments.div_ceil(16) as f64,
-        });
-        pace.record(1, SEAL.steps(), 4 * SECOND, 4 * SECOND);
-        pace
-    }
-
-    /// A queue of segments that are named by the seconds until they are due.
-    fn queue_of(threads: usize, due_s: impl IntoIterator<Item = u32>, now: Instant) -> Queue<u32> {
-        let mut queue = Queue::new(threads, 16);
-        for work in due_s {
-            let deadline = now + work * SECOND;
-            queue.add(Entry { seal: SEAL, deadline: Some(deadline), ripe: deadline, work });
-        }
-        queue
-    }
-
-    fn start(queue: &mut Queue<u32>, pace: &Pace, now: Instant) -> Vec<u32> {
-        queue.start(pace, now).into_iter().flatten().map(|entry| entry.work).collect()
-    }
-
-    #[test]
-    fn segments_wait_for_each_other_until_the_slack_is_no_longer_ample() {
-        let now = Instant::now();
-        let mut queue = queue_of(4, [60, 50, 55], now);
-        assert_eq!(start(&mut queue, &pace(), now + 31 * SECOND), [0; 0]);
-        assert_eq!(start(&mut queue, &pace(), now + 33 * SECOND), [50, 55, 60]);
-    }
-
-    #[test]
-    fn slack_is_ample_only_while_every_round_of_batches_could_take_three_times_as_long() {
-        let now = Instant::now();
-        let is_ample = |due_s: Vec<u32>| queue_of(1, due_s, now).has_ample_slack(&pace(), now);
-        assert!(is_ample(vec![]) && is_ample(vec![13]) && !is_ample(vec![12]));
-        assert!(is_ample([[25; 16], [49; 16]].concat()));
-        assert!(!is_ample([[25; 16], [48; 16]].concat()));
-    }
-
-    #[test]
-    fn a_machine_that_was_lately_busy_starts_sooner() {
-        let now = Instant::now();
-        let mut pace = pace();
-        pace.record(1, SEAL.steps(), 4 * SECOND, 12 * SECOND);
-        assert_eq!(start(&mut queue_of(4, [60, 50], now), &pace, now), [50, 60]);
-    }
-
-    #[test]
-    fn a_machine_that_has_just_become_busy_ends_the_wait() {
-        let now = Instant::now();
-        let mut pace = pace();
-        let mut queue = queue_of(4, [50], now);
-        assert_eq!(start(&mut queue, &pace, now), [0; 0]);
-        pace.set_slowdown(5.0);
-        assert_eq!(start(&mut queue, &pace, now), [50]);
-    }
-
-    #[test]
-    fn full_lanes_start_at_once_with_the_earliest_deadlines_and_spare_pads_come_last() {
-        let now = Instant::now();
-        let mut queue = queue_of(1, [], now);
-        queue.add(Entry { seal: SEAL, deadline: None, ripe: now, work: 0 });
-        queue_of(1, (100..117).rev(), now).waiting.into_iter().for_each(|it| queue.add(it));
-        assert_eq!(start(&mut queue, &pace(), now), Vec::from_iter(100..116));
-        assert_eq!(start(&mut queue, &pace(), now), [0; 0], "the only thread is taken");
-        queue.finish(true);
-        assert_eq!(start(&mut queue, &pace(), now), [116, 0]);
-    }
-
-    /// Adds so many segments with no deadline, all named 0.
-    fn add_repairs(queue: &mut Queue<u32>, count: usize, ripe: Instant) {
-        (0..count).for_each(|_| queue.add(Entry { seal: SEAL, deadline: None, ripe, work: 0 }));
-    }
-
-    #[test]
-    fn repairs_wait_a_moment_to_share_lanes() {
-        let now = Instant::now();
-        let mut queue = queue_of(4, [], now);
-        add_repairs(&mut queue, 2, now + SECOND);
-        assert_eq!(start(&mut queue, &pace(), now), [0; 0]);
-        add_repairs(&mut queue, 3, now + 2 * SECOND);
-        assert_eq!(start(&mut queue, &pace(), now + SECOND), [0; 5]);
-    }
-
-    #[test]
-    fn a_flood_of_repairs_takes_every_thread_and_neither_delays_nor_widens_a_late_batch() {
-        let now = Instant::now();
-        let mut queue = queue_of(4, [], now);
-        add_repairs(&mut queue, 200, now);
-        assert_eq!([(); 5].map(|()| start(&mut queue, &pace(), now).len()), [16, 16, 16, 16, 0]);
-        queue.add(Entry { seal: SEAL, deadline: Some(now + 7 * SECOND), ripe: now, work: 7 });
-        assert_eq!(start(&mut queue, &pace(), now), [7]);
-    }
-
-    /// At which second a lone tail starts, and what else is in its batch.
-    fn start_of_a_tail(running_repairs: usize, ripe_s: u32) -> (u32, Vec<u32>) {
-        let now = Instant::now();
-        let mut queue = queue_of(2, [], now);
-        add_repairs(&mut queue, running_repairs, now);
-        while !start(&mut queue, &pace(), now).is_empty() {}
-        let (deadline, ripe) = (Some(now + 60 * SECOND), now + ripe_s * SECOND);
-        queue.add(Entry { seal: SEAL, deadline, ripe, work: 60 });
-        let batches = (0..60).map(|at_s| (at_s, start(&mut queue, &pace(), now + at_s * SECOND)));
-        batches.into_iter().find(|(_, batch)| !batch.is_empty()).unwrap()
-    }
-
-    #[test]
-    fn repairs_on_every_thread_do_not_use_up_a_tail_s_slack() {
-        assert_eq!([0, 32].map(|repairs| start_of_a_tail(repairs, 20).0), [20, 30]);
-        assert_eq!([0, 32].map(|repairs| start_of_a_tail(repairs, 60).0), [48, 52]);
-    }
-
-    #[test]
-    fn repairs_take_neither_a_late_tail_s_extra_thread_nor_one_of_their_own() {
-        let now = Instant::now();
-        let mut queue = queue_of(1, [], now);
-        add_repairs(&mut queue, 200, now);
-        assert_eq!([(); 2].map(|()| start(&mut queue, &pace(), now).len()), [16, 0]);
-        let started = [(); 3].map(|()| {
-            queue.add(Entry { seal: SEAL, deadline: Some(now + 5 * SECOND), ripe: now, work: 5 });
-            start(&mut queue, &pace(), now).len()
-        });
-        assert_eq!(started, [1, 1, 0]);
-    }
-
-    #[test]
-    fn repairs_share_a_tail_s_batch_only_as_far_as_that_does_not_make_it_late() {
-        let width = |due_s| {
-            let now = Instant::now();
-            let mut queue = queue_of(1, [due_s], now);
-            add_repairs(&mut queue, 200, now);
-            start(&mut queue, &pace(), now).len()
-        };
-        assert_eq!([10, 13, 17].map(width), [1, 8, 16]);
-    }
-
-    #[test]
-    fn repairs_get_every_fourth_batch_unless_the_tails_have_no_slack_to_spare() {
-        let repair_batches = |due_s| {
-            let now = Instant::now();
-            let mut queue = queue_of(1, [due_s; 160], now);
-            add_repairs(&mut queue, 200, now);
-            let is_repair = |_: &usize| {
-                let batch = start(&mut queue, &pace(), now);
-                queue.finish(batch.iter().any(|&due_s| due_s > 0));
-                batch == [0; 16]
-            };
-            Vec::from_iter((0..8).filter(is_repair))
-        };
-        assert_eq!([1000, 70].map(repair_batches), [vec![3, 7], vec![]]);
-    }
-
-    #[test]
-    fn a_busy_node_that_had_no_repairs_seals_one_replica_first_and_wastes_no_lane() {
-        let now = Instant::now();
-        let mut queue = queue_of(1, [10_000; 400], now);
-        let repairs_in_next_batch = |queue: &mut Queue<u32>| {
-            let batch = start(queue, &pace(), now);
-            queue.finish(batch.iter().any(|&due_s| due_s > 0));
-            assert_eq!(batch.len(), 16);
-            batch.iter().filter(|&&due_s| due_s == 0).count()
-        };
-        assert_eq!([(); 12].map(|()| repairs_in_next_batch(&mut queue)), [0; 12]);
-        add_repairs(&mut queue, 37, now);
-        assert_eq!([(); 6].map(|()| repairs_in_next_batch(&mut queue)), [16, 16, 0, 0, 0, 5]);
-    }
-
-    #[test]
-    fn a_late_segment_does_not_wait_for_a_running_batch() {
-        let now = Instant::now();
-        let mut queue = queue_of(1, [100; 16], now);
-        assert_eq!(start(&mut queue, &pace(), now).len(), 16);
-        queue.waiting = queue_of(1, [11], now).waiting;
-        assert_eq!(start(&mut queue, &pace(), now), [0; 0]);
-        assert_eq!(start(&mut queue, &pace(), now + 4 * SECOND), [11]);
-    }
-
-    #[test]
-    fn segments_that_have_no_time_for_lanes_are_spread_over_the_threads() {
-        let now = Instant::now();
-        let mut queue = queue_of(4, [7; 4], now);
-        assert_eq!([(); 5].map(|()| start(&mut queue, &pace(), now).len()), [1, 1, 1, 1, 0]);
-    }
-
-    #[test]
-    fn a_hurry_ends_the_wait_and_two_seals_never_share_a_batch() {
-        let now = Instant::now();
-        let mut queue = queue_of(4, [100, 101, 102], now);
-        queue.waiting[1].seal = seal::Params::new(1 << 20, 30).unwrap();
-        queue.ripen(now);
-        assert_eq!([(); 2].map(|()| start(&mut queue, &pace(), now)), [vec![100, 102], vec![101]]);
-    }
-
-    fn capacity(pace: &Pace, cores: f64, load: &Load, seconds: u32) -> usize {
-        pace.capacity(&SEAL, Cores::try_from(cores).unwrap(), load, seconds * SECOND, 100)
-    }
-
-    #[test]
-    fn capacity_counts_whole_batches_and_leaves_a_quarter_for_repairs() {
-        let repairing = Load { has_repairs: true, ..Load::default() };
-        let within = |seconds| capacity(&pace(), 4.0, &repairing, seconds);
-        assert_eq!([3, 5, 7, 15, 450].map(within), [0, 3, 24, 48, 100]);
-        assert_eq!(capacity(&pace(), 4.0, &Load::default(), 15), 64);
-        let unmeasured = Pace::new(|_| 1.0);
-        assert_eq!(capacity(&unmeasured, 4.0, &repairing, 450), 0);
-    }
-
-    #[test]
-    fn capacity_falls_on_a_busy_machine_but_not_to_nothing() {
-        let with_wall_time = |wall_s, has_repairs| {
-            let mut pace = pace();
-            pace.record(1, SEAL.steps(), 4 * SECOND, wall_s * SECOND);
-            capacity(&pace, 4.0, &Load { has_repairs, ..Load::default() }, 15)
-        };
-        let walls_s = [4, 14, 24, 400];
-        assert_eq!(walls_s.map(|wall_s| with_wall_time(wall_s, false)), [64, 32, 4, 1]);
-        assert_eq!(walls_s.map(|wall_s| with_wall_time(wall_s, true)), [48, 24, 3, 1]);
-    }
-
-    #[test]
-    fn capacity_outlasts_one_slow_moment_and_returns_with_the_first_quick_one() {
-        let mut pace = pace();
-        let after = |slowdown| {
-            pace.set_slowdown(slowdown);
-            capacity(&pace, 4.0, &Load::default(), 15)
-        };
-        assert_eq!([9.0, 9.0, 1.0].map(after), [64, 0, 64]);
-    }
-
-    #[test]
-    fn capacity_comes_back_as_a_running_batch_nears_its_end() {
-        let behind = |seals_left| {
-            capacity(&pace(), 1.0, &Load { seals_left: vec![seals_left], has_repairs: false }, 10)
-        };
-        assert_eq!([2.0, 1.4, 0.9, 0.4].map(behind), [0, 1, 8, 16]);
-    }
-
-    #[test]
-    fn a_share_of_a_core_counts_for_no_more_than_it_is() {
-        let with_cores = |cores| capacity(&pace(), cores, &Load::default(), 10);
-        assert_eq!([0.1, 0.7, 1.0, 1.25, 1.5, 2.0].map(with_cores), [1, 8, 16, 17, 24, 32]);
-    }
-}
+mod tests;

@@ -12,11 +12,12 @@ use proof::Batch;
 use protocol::calls::node::NodeError;
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, SealSoon};
-use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
+use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Stage, Tick};
 
 use super::TailKeeper;
 use super::lending::{Borrower, Promises, Stock};
 use crate::masked::{BatchKey, PadKey};
+use crate::seal_queue::Owed;
 use crate::store::{Replica, StoreError};
 
 const SECTORS_REMEMBERED: usize = 4096;
@@ -64,9 +65,8 @@ impl TailKeeper {
         call: &MaskBatch,
         expires: Tick,
     ) -> Result<Masked, NodeError> {
-        self.queue.expect_segments(self.profile().window());
         // Masking runs ahead of seals, and no quota counts a batch that is sent again and again.
-        if self.queue.is_in_danger(Instant::now()) {
+        if self.queue.plan().is_in_danger(Instant::now()) {
             return Err(NodeError::Busy);
         }
         if self.store.is_first_disk_read_only() {
@@ -191,10 +191,13 @@ impl TailKeeper {
         let usable = in_state(PadState::Free)
             .filter(|&pad| pad.seal == *seal && sound.get(&pad.into()) == Some(&pad.root));
         let lost = in_state(PadState::Lent).filter(|&pad| !sound.contains_key(&pad.into()));
-        let owed = self.unsealed(&listing) + lost.count();
+        let owed = Owed {
+            segments: self.unsealed(&listing) + lost.count(),
+            filling: self.seated(&listing).filter(|it| it.stage == Stage::Filling).count(),
+        };
         Stock {
             free: usable.map(|pad| pad.id).collect(),
-            headroom: self.ration(seal).saturating_sub(owed),
+            headroom: self.queue.plan().headroom(seal, owed, self.pad_limit),
         }
     }
 

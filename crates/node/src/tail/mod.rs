@@ -40,8 +40,6 @@ use crate::store::{Replica, Store, StoreError};
 use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// A node owes no more seals than it can finish in one part in this many of a window.
-pub const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
 const PROMISE_SLOTS: u32 = 3;
 const WAITING_PLACES: usize = 256;
@@ -255,7 +253,7 @@ impl TailKeeper {
 
     /// How many seals the node may owe just now, so that overload is refused and never makes one overdue.
     fn ration(&self, seal: &seal::Params) -> usize {
-        self.queue.capacity(seal, self.profile().window() / RATION_PARTS, self.pad_limit)
+        self.queue.plan().ration(seal, self.pad_limit)
     }
 
     /// How many of the listed segments it has yet to seal.

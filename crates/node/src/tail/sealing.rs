@@ -1,7 +1,7 @@
 //! Sealing a complete segment from its masked pages, and committing the seal.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use client::SubmitError;
 use daemon::blocking;
@@ -28,8 +28,8 @@ const RESERVE_PARTS: u32 = 3;
 const CLOCK_PARTS: u32 = 8;
 /// How long a commit is given to show in the ledger's list before it is made again.
 const RECOMMIT_SLOTS: u32 = 3;
-/// How long a commit waits for the others of its batch to be synced.
-const GATHER: Duration = Duration::from_millis(50);
+/// A commit waits for one part in this many of a slot, for the others of its batch to be synced.
+const GATHER_PARTS: u32 = 20;
 const MOST_COMMITS: usize = 32;
 
 /// A seal to commit, and whom to tell when that has been tried.
@@ -42,6 +42,7 @@ impl TailKeeper {
         mut tail: watch::Receiver<TailSegment>,
         commits: mpsc::Sender<Commit>,
     ) {
+        self.reserve_while_filling(&mut tail).await;
         let slot = self.profile().slot();
         loop {
             let current = *tail.borrow_and_update();
@@ -58,6 +59,20 @@ impl TailKeeper {
             if let Ok(Err(_)) = timeout(pause, tail.wait_for(|now| now.stage != stage)).await {
                 return;
             }
+        }
+    }
+
+    async fn reserve_while_filling(&self, tail: &mut watch::Receiver<TailSegment>) {
+        let first = *tail.borrow();
+        let reserve = async {
+            let (deadline, _) = self.times_of(&first).await;
+            let _reservation = self.queue.reserve(deadline, first.seal);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = tail.wait_for(|now| now.stage != Stage::Filling) => {}
+            () = reserve => {}
         }
     }
 
@@ -154,17 +169,13 @@ impl TailKeeper {
         // Damage that is found now can still be healed in time.
         blocking(load.clone()).await?;
 
-        let slot = self.profile().slot();
-        let asked = Instant::now();
-        let now = self.network.ask(&Now, self.profile().window() / CLOCK_PARTS).await;
-        let slots_left = now.map_or(0, |now| tail.due.0.saturating_sub(now.tick.0));
-        let left = slot * slots_left.min(self.profile().window_slots.into()) as u32;
+        let (deadline, wait_until) = self.times_of(tail).await;
         let sealing = self.queue.seal(Order {
             seal: tail.seal,
             key,
             load: Box::new(load),
-            deadline: Some(asked + left.saturating_sub(slot * COMMIT_SLOTS)),
-            wait_until: asked + left.saturating_sub(self.profile().window() / RESERVE_PARTS),
+            deadline: Some(deadline),
+            wait_until,
         });
         let hurry_if_awaited = async {
             let mut awaited = self.awaited.subscribe();
@@ -178,11 +189,22 @@ impl TailKeeper {
         }
     }
 
+    /// When a segment must be sealed, and until when it may wait for others.
+    async fn times_of(&self, tail: &TailSegment) -> (Instant, Instant) {
+        let (slot, window) = (self.profile().slot(), self.profile().window());
+        let asked = Instant::now();
+        let now = self.network.ask(&Now, window / CLOCK_PARTS).await;
+        let slots_left = now.map_or(0, |now| tail.due.0.saturating_sub(now.tick.0));
+        let left = slot * slots_left.min(self.profile().window_slots.into()) as u32;
+        let before = |reserve| asked + left.saturating_sub(reserve);
+        (before(slot * COMMIT_SLOTS), before(window / RESERVE_PARTS))
+    }
+
     /// Sends the commits that are ready together in one transaction.
     pub(super) async fn send_commits(self: Arc<Self>, mut commits: mpsc::Receiver<Commit>) {
         let mut sending = JoinSet::new();
         while let Some(first) = commits.recv().await {
-            sleep(GATHER.min(self.profile().slot() / 4)).await;
+            sleep(self.profile().slot() / GATHER_PARTS).await;
             let all = [first].into_iter().chain(std::iter::from_fn(|| commits.try_recv().ok()));
             let (seals, waiters): (Vec<_>, Vec<_>) = all.take(MOST_COMMITS).unzip();
             let keeper = self.clone();

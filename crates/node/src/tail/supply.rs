@@ -12,8 +12,8 @@ use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::TailKeeper;
 use super::stocktake::{Chore, Stocktake};
-use super::{RATION_PARTS, TailKeeper};
 use crate::masked::PadKey;
 use crate::seal_queue::Order;
 use crate::store::StoreError;
@@ -68,21 +68,16 @@ impl TailKeeper {
         }
     }
 
-    /// Measures the machine at the start, and again while a poor measurement would otherwise stand
-    /// because the node has nothing to seal.
+    /// Seals measure the pace as they run. This measures it when none does.
     pub(super) async fn measure(self: Arc<Self>) {
         loop {
             let seal = self.current_seal();
             let has_tails = self.listing().is_some_and(|it| self.seated(&it).next().is_some());
-            let is_idle = !has_tails && self.queue.is_idle();
-            if self.pad_limit > 0
-                && (self.ration(&seal) == 0 || is_idle && self.queue.is_contended())
-            {
+            let is_needed = self.queue.plan().needs_probe(&seal, has_tails, Instant::now());
+            if self.pad_limit > 0 && is_needed {
                 self.queue.probe(seal).await;
                 self.measured.notify_one();
                 if self.ration(&seal) == 0 {
-                    // Nobody sends it batches now, and it must not forget why.
-                    self.queue.expect_segments(self.profile().window());
                     tracing::warn!(
                         "no pads are lent, since a seal takes over a quarter of a window"
                     );
@@ -94,7 +89,8 @@ impl TailKeeper {
 
     /// Whether few more segments can come to fill the lanes, so that waiting would refuse uploads.
     fn is_short_of_pads(&self) -> bool {
-        let Some(listing) = self.listing().filter(|_| self.queue.is_idle()) else { return false };
+        let is_idle = self.queue.plan().is_idle();
+        let Some(listing) = self.listing().filter(|_| is_idle) else { return false };
         let usable = self.seated(&listing).count() + self.free_pads() as usize;
         let unsealed = self.unsealed(&listing);
         unsealed > 0 && usable - unsealed <= usable / SHORTAGE_PARTS
@@ -120,7 +116,10 @@ impl TailKeeper {
         let reserved = self.masked.reserved_segments();
         let share = (space.used_segments + space.free_segments + reserved) / DISK_PARTS;
         let room_segments = share.max(2).saturating_sub(reserved).min(space.free_segments / 2);
-        let time = self.profile().window() / RATION_PARTS;
+        let (ration, seal_time, spare_lanes) = {
+            let plan = self.queue.plan();
+            (plan.idle_ration(&seal, self.pad_limit), plan.cpu_time(&seal, 1), plan.spare_lanes())
+        };
         Stocktake {
             ledger: self
                 .listing()
@@ -133,11 +132,11 @@ impl TailKeeper {
             under_way,
             limit: self.current_pad_limit(),
             retired: self.listing().map_or(0, |it| it.segments.len() - self.seated(&it).count()),
-            ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
+            ration,
             room: (room_segments / 2) as usize,
             other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
-            is_seal_quick: self.queue.seal_time(&seal) < self.profile().slot(),
-            spare_lanes: self.queue.spare_lanes(),
+            is_seal_quick: seal_time < self.profile().slot(),
+            spare_lanes,
         }
     }
 

@@ -97,19 +97,19 @@ async fn seals_that_the_ledger_stops_listing_leave_the_queue_and_are_neither_sto
         [outcome.unwrap()]
     };
 
-    // Different seals never share a batch, and a core runs at most two, so one of these must wait.
+    // Different seals never share a batch, and a core begins at most two, so one of these must wait.
     let slow = [(mask(0).await, 1024), (mask(1).await, 1023), (mask(2).await, 1022)];
     let slow = slow.map(|(batches, rounds)| {
         let seal = seal::Params::new(SEGMENT_BYTES, rounds).unwrap();
         TailSegment { seal, ..rig.tail(&batches, Stage::Complete(data_root(&batches))) }
     });
     rig.edit_tails(0, |tails| tails.segments = slow.into());
-    until(async || waiting_seals(metrics).await == 1).await;
+    until(async || waiting_seals(metrics).await > 0).await;
     rig.edit_tails(0, |tails| tails.segments.clear());
     until(async || waiting_seals(metrics).await == 0).await;
     assert!(!rig.shelf(0).exists());
 
-    // This one is due last, so it would get a thread only after two of those had been sealed.
+    // This one is due last, so it would get a thread only after those had been sealed.
     rig.complete(0, &mask(3).await).await;
     assert!((0..3).all(|segment| rig.seal_commits(0, segment).is_empty()));
     let slot_bytes = Layout::new(SEGMENT_BYTES).unwrap().stored_bytes();

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ledger::{Answers, Ledger, synthetic};
-use node::seal_queue::{Entry, LONGEST_WAIT_SEALS, Load, Pace, Queue, restoring_segments};
-use node::{Cores, RATION_PARTS};
+use node::Cores;
+use node::seal_queue::{BatchId, Entry, Machine, Owed, Queue, Sample, restoring_segments};
 use proof::{Dice, SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
 use protocol::{Action, NodeId, Profile, ReplicaId, SealCommit};
@@ -59,7 +59,6 @@ impl Rates {
 pub(super) struct Crew {
     members: BTreeMap<NodeId, Member>,
     rates: Rates,
-    cores: Cores,
     /// The time at which the coming slot begins.
     now: Instant,
 }
@@ -70,7 +69,6 @@ struct Member {
     is_idler: bool,
     /// Of its cores, where the given rates are 1.
     speed: f64,
-    pace: Pace,
     queue: Queue<Segment>,
     batches: Vec<Batch>,
     /// Each repair, with its number of segments.
@@ -91,14 +89,11 @@ enum Segment {
 type ChunkId = (ReplicaId, u32);
 
 struct Batch {
+    id: BatchId,
     segments: Vec<Segment>,
+    /// With its decodes.
+    whole_core_s: f64,
     left_core_s: f64,
-}
-
-impl Batch {
-    fn has_a_tail(&self) -> bool {
-        self.segments.iter().any(|it| matches!(it, Segment::Tail(_)))
-    }
 }
 
 struct Chunk {
@@ -123,23 +118,23 @@ impl Crew {
     /// The idlers are the first nodes that will survive.
     pub(super) fn new(ledger: &Ledger, lost: &[NodeId], idlers: usize, rates: Rates) -> Self {
         let profile = ledger.profile();
-        let (lanes, wait_in_seals) = rates.kernel();
+        let (lanes, cost) = rates.kernel();
         let cores = Cores::try_from(rates.cores).expect("a number of cores");
-        let threads = cores.threads();
+        let now = Instant::now();
         let mut dice = Dice::new(&Seed::of(&[]), "speeds", &[]);
         let mut member = |NodeId(index)| {
             let speed = 1.0 + rates.spread * (dice.below(2001) as f64 / 1000.0 - 1.0);
             let full_batch_s = lanes as f64 * segment_mb(profile) / rates.seal_mb_s / speed;
-            let on_a_core = Duration::from_secs_f64(full_batch_s);
-            let wall = on_a_core.mul_f64(threads as f64 / rates.cores);
-            let mut pace = Pace::new(wait_in_seals);
-            pace.record(lanes, profile.seal.steps(), on_a_core, wall);
+            let cpu = Duration::from_secs_f64(full_batch_s);
+            let wall = Some(cpu.mul_f64(cores.threads() as f64 / rates.cores));
+            let mut queue = Queue::new(Machine { cores, lanes, cost }, profile);
+            let steps = profile.seal.steps();
+            queue.record(Sample { segments: lanes, steps, cpu, wall }, now);
             Member {
                 author: synthetic::node_key(index).into(),
                 is_idler: false,
                 speed,
-                pace,
-                queue: Queue::new(threads, lanes),
+                queue,
                 batches: Vec::new(),
                 repairs: Vec::new(),
                 chunks: Vec::new(),
@@ -151,7 +146,7 @@ impl Crew {
         let mut members = BTreeMap::from_iter(nodes.iter().map(|it| (it.index, member(it.index))));
         let survivors = members.iter_mut().filter(|(id, _)| !lost.contains(id));
         survivors.take(idlers).for_each(|(_, member)| member.is_idler = true);
-        Self { members, rates, cores, now: Instant::now() }
+        Self { members, rates, now }
     }
 
     pub(super) fn lose(&mut self, lost: &[NodeId]) {
@@ -169,11 +164,8 @@ impl Crew {
     /// Whether a node's ration lets it take another segment.
     pub(super) fn takes_a_segment(&self, profile: &Profile, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| {
-            let load = Load { has_repairs: !member.repairs.is_empty(), ..Load::default() };
-            let time = profile.window() / RATION_PARTS;
-            let most = profile.max_pads as usize;
-            member.owed_segments
-                < member.pace.capacity(&profile.seal, self.cores, &load, time, most)
+            let owed = Owed { segments: member.owed_segments, filling: 0 };
+            member.queue.headroom(&profile.seal, owed, profile.max_pads as usize) > 0
         })
     }
 
@@ -183,8 +175,9 @@ impl Crew {
         member.owed_segments += 1;
         member.queue.add(Entry {
             seal: profile.seal,
+            queued: self.now,
             deadline: Some(self.now + profile.window()),
-            ripe: self.now + member.pace.on_a_core(&profile.seal, 1) * LONGEST_WAIT_SEALS,
+            ripe: self.now + profile.window(),
             work: Segment::Tail(commit),
         });
     }
@@ -225,7 +218,7 @@ impl Member {
             self.chunks.retain(|chunk| is_given(&chunk.id.0));
             self.queue.retain(is_wanted);
             let abandoned = self.batches.extract_if(.., |it| !it.segments.iter().any(is_wanted));
-            abandoned.for_each(|batch| self.queue.finish(batch.has_a_tail()));
+            abandoned.for_each(|batch| self.queue.finish(batch.id));
         }
         let (lanes, _) = rates.kernel();
         for terms in given {
@@ -263,7 +256,13 @@ impl Member {
                 for _ in 0..chunk.segments {
                     let work = Segment::Repair(chunk.id);
                     let ripe = now + profile.slot() / 2;
-                    self.queue.add(Entry { seal: profile.seal, deadline: None, ripe, work });
+                    self.queue.add(Entry {
+                        seal: profile.seal,
+                        queued: now,
+                        deadline: None,
+                        ripe,
+                        work,
+                    });
                 }
             }
         }
@@ -275,23 +274,30 @@ impl Member {
         let mut tails = Vec::new();
         let mut left_s = profile.slot().as_secs_f64();
         loop {
-            while let Some(entries) = self.queue.start(&self.pace, now) {
+            while let Some((id, entries)) = self.queue.start(now) {
                 let decodes_s = entries.len() as f64 * rates.decode_ms / 1e3 / self.speed;
-                let seal_s = self.pace.on_a_core(&profile.seal, entries.len()).as_secs_f64();
+                let seal_s = self.queue.cpu_time(&profile.seal, entries.len()).as_secs_f64();
                 let segments = entries.into_iter().map(|entry| entry.work).collect();
-                self.batches.push(Batch { segments, left_core_s: seal_s + decodes_s });
+                let whole_core_s = seal_s + decodes_s;
+                self.batches.push(Batch { id, segments, whole_core_s, left_core_s: whole_core_s });
             }
-            let share = (rates.cores / self.batches.len() as f64).min(1.0);
-            let least = self.batches.iter().map(|batch| batch.left_core_s).reduce(f64::min);
+            let running = self.batches.iter_mut().filter(|it| !self.queue.is_paused(it.id));
+            let running = Vec::from_iter(running);
+            let share = (rates.cores / running.len() as f64).min(1.0);
+            let least = running.iter().map(|batch| batch.left_core_s).reduce(f64::min);
             let step_core_s = least.unwrap_or(f64::MAX).min(left_s * share);
-            self.batches.iter_mut().for_each(|batch| batch.left_core_s -= step_core_s);
+            for batch in running {
+                batch.left_core_s -= step_core_s;
+                let steps = profile.seal.steps() as f64 * step_core_s / batch.whole_core_s;
+                self.queue.advance(batch.id, steps as u64);
+            }
             if least != Some(step_core_s) {
                 return tails;
             }
             left_s = (left_s - step_core_s / share).max(0.0);
             now += Duration::from_secs_f64(step_core_s / share);
             for batch in self.batches.extract_if(.., |batch| batch.left_core_s <= 0.0) {
-                self.queue.finish(batch.has_a_tail());
+                self.queue.finish(batch.id);
                 for segment in batch.segments {
                     match segment {
                         Segment::Tail(commit) => tails.push(commit),
