@@ -64,6 +64,11 @@ impl Pace {
         Some(self.cpu_s_per_lone_step.get()? * seal.steps() as f64)
     }
 
+    /// Whether [`Self::slowdown`] rests on a recent sample.
+    pub(super) fn is_fresh(&self, now: Instant) -> bool {
+        self.wall_per_cpu.updated.is_some_and(|then| now < then + self.memory)
+    }
+
     /// How many times longer a seal has lately taken than with a core to itself.
     pub(super) fn slowdown(&self) -> f64 {
         self.wall_per_cpu.get().unwrap_or(1.0).max(1.0)

@@ -22,10 +22,15 @@ use crate::Cores;
 pub const RATION_PARTS: u32 = 4;
 /// Segments wait for others only while they have more slack than this.
 const AMPLE_SLACK: f64 = 3.0;
-/// A node never plans for less slack than this. Readers may take half of its cores.
+/// A node never plans for less slack than this, and a batch that has less gives way to nothing.
 const LEAST_SLACK: f64 = 2.0;
+/// With less than this, readers give way to seals.
+const SHORT_SLACK: f64 = 1.5;
 /// With less than this, a batch needs nearly a whole core.
 const DANGEROUS_SLACK: f64 = 1.25;
+/// A thread at low priority learns that it is starved only when it runs again, which can take most
+/// of a second. So no batch gives way when its deadline is this near, however quick it should be.
+const TIME_TO_NOTICE: Duration = Duration::from_secs(3);
 /// A thread's lanes stay full only if its next batch can gather while this one runs.
 const BATCHES_TO_FILL_LANES: f64 = 1.5;
 /// No segment waits for others for longer than this many lone seals would take.
@@ -82,13 +87,6 @@ impl<T> Entry<T> {
 pub struct BatchId {
     urgency: Urgency,
     number: u64,
-}
-
-impl BatchId {
-    /// Whether any of its segments has a deadline.
-    pub fn is_dated(self) -> bool {
-        self.urgency != Urgency::None
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -355,9 +353,19 @@ enum Stage {
 
 /// Slack.
 impl<T> Queue<T> {
-    /// Whether some seal has less slack than was planned, so that others' work should give way.
+    /// Whether a batch should run at low priority just now, behind masking, proving and reading.
+    /// That says nothing of the pace at normal priority, so it stops whenever the pace is stale.
+    pub(super) fn gives_way(&self, id: BatchId, now: Instant) -> bool {
+        let Urgency::Due(deadline) = id.urgency else { return true };
+        let jobs = self.jobs(self.full_widths(), now);
+        now + TIME_TO_NOTICE < deadline
+            && self.pace.is_fresh(now)
+            && self.least_slack(jobs, f64::INFINITY, |_| true, now) >= LEAST_SLACK
+    }
+
+    /// Whether some seal has so little slack that others' work should give way to it.
     pub(super) fn is_short_of_time(&self, now: Instant) -> bool {
-        self.measured_slack(|_| true, now) < LEAST_SLACK
+        self.measured_slack(|_| true, now) < SHORT_SLACK
     }
 
     /// Whether a batch that has begun needs nearly a whole core to be in time.

@@ -86,14 +86,14 @@ fn segments_wait_for_each_other_until_the_slack_is_no_longer_ample() {
 }
 
 #[test]
-fn a_node_is_short_of_time_once_some_round_of_batches_could_not_take_twice_as_long() {
+fn a_node_is_short_of_time_once_some_round_of_batches_could_not_take_half_as_long_again() {
     let is_short = |due_s: Vec<u32>| {
         let bench = Bench::with(1.0, due_s);
         bench.queue.is_short_of_time(bench.now)
     };
-    assert!(!is_short(vec![]) && !is_short(vec![9]) && is_short(vec![7]));
-    assert!(!is_short([[17; 16], [33; 16]].concat()));
-    assert!(is_short([[17; 16], [31; 16]].concat()));
+    assert!(!is_short(vec![]) && !is_short(vec![7]) && is_short(vec![5]));
+    assert!(!is_short([[13; 16], [25; 16]].concat()));
+    assert!(is_short([[13; 16], [23; 16]].concat()));
 }
 
 #[test]
@@ -121,6 +121,19 @@ fn one_slow_moment_does_not_keep_a_batch_short_of_time() {
     };
     assert!(!is_short_after(1.0) && is_short_after(6.0));
     assert_eq!([(); 6].map(|()| is_short_after(1.0)).last(), Some(&false));
+}
+
+#[test]
+fn a_batch_gives_way_only_while_it_has_slack_a_fresh_pace_and_time_to_notice() {
+    let gives_way = |due_s, share_done: u64, after_s| {
+        let mut bench = Bench::with(1.0, [due_s; 16]);
+        bench.start();
+        let id = bench.last_batch.unwrap();
+        bench.queue.advance(id, SEAL.steps() * share_done / 100);
+        bench.queue.gives_way(id, bench.began + after_s * SECOND)
+    };
+    assert!(gives_way(60, 0, 1) && gives_way(0, 0, 3) && gives_way(4, 99, 0));
+    assert!(!gives_way(15, 0, 0) && !gives_way(60, 0, 3) && !gives_way(2, 99, 0));
 }
 
 #[test]

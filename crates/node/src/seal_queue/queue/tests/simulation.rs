@@ -153,13 +153,16 @@ impl Node {
 
     fn seal(&mut self) {
         let running = self.batches.iter().filter(|it| !self.queue.is_paused(it.id)).count();
-        let share = (self.machine.cores.get() / running as f64).min(1.0) / self.slowdown;
+        let share = (self.machine.cores.get() / running as f64).min(1.0);
         for batch in &mut self.batches {
             if !self.queue.is_paused(batch.id) {
-                let (segments, cpu) = (batch.segments.len(), STEP.mul_f64(share));
+                let gives_way = self.queue.gives_way(batch.id, self.now);
+                // At low priority, other programs count three times.
+                let slowdown = if gives_way { 3.0 * self.slowdown - 2.0 } else { self.slowdown };
+                let (segments, cpu) = (batch.segments.len(), STEP.mul_f64(share / slowdown));
                 let whole_s = self.lone_s * (self.machine.cost)(segments);
                 let steps = (SEAL.steps() as f64 * cpu.as_secs_f64() / whole_s).round() as u64;
-                let wall = batch.id.is_dated().then_some(STEP);
+                let wall = (!gives_way).then_some(STEP);
                 self.queue.record(Sample { segments, steps, cpu, wall }, self.now);
                 self.queue.advance(batch.id, steps);
                 batch.steps_left = batch.steps_left.saturating_sub(steps);
