@@ -219,12 +219,10 @@ impl<T> Queue<T> {
         Some(self.begin(seal, batch))
     }
 
-    /// Whether a batch with this deadline would run at once. Paused batches stay in memory, so there
-    /// are no more of them with a deadline than there are threads.
+    /// Whether a running batch is due later than this. Deadlines are known only to within a slot.
     fn may_pause_one_for(&self, deadline: Option<Instant>) -> bool {
-        let threads = self.machine.cores.threads();
-        let ahead = self.begun.keys().filter(|id| id.urgency <= deadline.into()).count();
-        ahead < threads && self.dated_batches().count() < 2 * threads
+        let urgency = Urgency::from(deadline.map(|it| it + self.slot));
+        self.begun.keys().filter(|id| id.urgency <= urgency).count() < self.machine.cores.threads()
     }
 
     /// The widest batch that leaves every segment its slack, or else the one that leaves most. A

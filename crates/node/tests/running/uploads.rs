@@ -97,14 +97,14 @@ async fn seals_that_the_ledger_stops_listing_leave_the_queue_and_are_neither_sto
         [outcome.unwrap()]
     };
 
-    // Different seals never share a batch, and a core begins at most two, so one of these must wait.
+    // Different seals never share a batch, and a core runs one at a time, so two of these must wait.
     let slow = [(mask(0).await, 1024), (mask(1).await, 1023), (mask(2).await, 1022)];
     let slow = slow.map(|(batches, rounds)| {
         let seal = seal::Params::new(SEGMENT_BYTES, rounds).unwrap();
         TailSegment { seal, ..rig.tail(&batches, Stage::Complete(data_root(&batches))) }
     });
     rig.edit_tails(0, |tails| tails.segments = slow.into());
-    until(async || waiting_seals(metrics).await > 0).await;
+    until(async || waiting_seals(metrics).await == 2).await;
     rig.edit_tails(0, |tails| tails.segments.clear());
     until(async || waiting_seals(metrics).await == 0).await;
     assert!(!rig.shelf(0).exists());

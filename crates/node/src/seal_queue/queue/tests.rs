@@ -180,7 +180,7 @@ fn repairs_on_every_thread_do_not_use_up_a_tail_s_slack() {
 }
 
 #[test]
-fn a_late_tail_pauses_only_batches_that_are_due_later_and_only_so_many() {
+fn a_late_tail_pauses_only_batches_that_are_due_later() {
     let mut bench = Bench::with(1.0, [0; 200]);
     assert_eq!([(); 2].map(|()| bench.start().len()), [16, 0]);
     let started = [6, 7, 5, 4].map(|due_s| {
@@ -189,7 +189,7 @@ fn a_late_tail_pauses_only_batches_that_are_due_later_and_only_so_many() {
         bench.queue.retain(|&due_s| due_s == 0);
         batch
     });
-    assert_eq!(started, [vec![6], vec![], vec![5], vec![]]);
+    assert_eq!(started, [vec![6], vec![], vec![], vec![4]]);
 }
 
 #[test]
