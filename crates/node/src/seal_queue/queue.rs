@@ -202,11 +202,10 @@ impl<T> Queue<T> {
             && self.credit >= BATCHES_PER_TURN
             && slack > LEAST_SLACK
         {
-            let tails_may_ride =
-                self.planned_slack(Widths { first: lanes, others: lanes }, now) > LEAST_SLACK;
             self.credit -= BATCHES_PER_TURN;
             let mut batch = self.take(dated, seal, lanes);
-            if tails_may_ride {
+            let widths = Widths { first: lanes, repairs: batch.len(), others: lanes };
+            if self.planned_slack(widths, now) > LEAST_SLACK {
                 batch.extend(self.take(0, seal, lanes - batch.len()));
             }
             return Some(self.begin(seal, batch));
@@ -230,7 +229,7 @@ impl<T> Queue<T> {
     fn width(&self, now: Instant) -> usize {
         let lanes = self.machine.lanes;
         let slack_after = |first| {
-            let slack = |others| self.planned_slack(Widths { first, others }, now);
+            let slack = |others| self.planned_slack(Widths { first, repairs: 0, others }, now);
             slack(first).max(slack(lanes)).min(LEAST_SLACK)
         };
         let widths = (1..=lanes.min(self.waiting.len())).map(|width| (slack_after(width), width));
@@ -331,6 +330,8 @@ impl<T> Queue<T> {
 #[derive(Clone, Copy)]
 struct Widths {
     first: usize,
+    /// The lanes of the first batch that repairs take ahead of tails.
+    repairs: usize,
     others: usize,
 }
 
@@ -389,11 +390,16 @@ impl<T> Queue<T> {
     }
 
     fn full_widths(&self) -> Widths {
-        Widths { first: self.machine.lanes.min(self.dated().len()), others: self.machine.lanes }
+        let lanes = self.machine.lanes;
+        Widths { first: lanes.min(self.dated().len()), repairs: 0, others: lanes }
     }
 
     /// All that has a deadline, earliest first.
-    fn jobs(&self, Widths { first, others }: Widths, now: Instant) -> impl Iterator<Item = Job> {
+    fn jobs(
+        &self,
+        Widths { first, repairs, others }: Widths,
+        now: Instant,
+    ) -> impl Iterator<Item = Job> {
         let begun = self.dated_batches().map(|(deadline, batch)| Job {
             deadline,
             cpu_s: self.cpu_s_left(batch),
@@ -404,7 +410,7 @@ impl<T> Queue<T> {
             Some(Job { deadline: entry.deadline?, cpu_s, stage: Stage::Waiting })
         };
         let first_job = self.waiting.first().and_then(|entry| job(entry, first));
-        let rest = self.dated().get(first..).unwrap_or_default().chunks(others);
+        let rest = self.dated().get(first - repairs..).unwrap_or_default().chunks(others);
         let rest = rest.filter_map(move |batch| job(&batch[0], batch.len()));
         let filling = self.filling.iter().filter(|(deadline, _)| now < *deadline).collect_vec();
         let filling = filling.chunks(self.machine.lanes).map(|batch| Job {
