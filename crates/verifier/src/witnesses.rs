@@ -17,7 +17,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::calls::verifier::CertifyCommittee;
 use protocol::calls::witness::{LogMark, RecallMark};
-use protocol::{Certified, NetworkKey};
+use protocol::{Certified, NetworkKey, Peer, PublicKey};
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
@@ -102,17 +102,16 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Takes in a genuine mark, and says whether it is news.
-    fn add(&self, mark: Mark) -> bool {
-        let mut unchecked = lock(&self.unchecked);
-        let place = unchecked.partition_point(|it| it.statement.height < mark.statement.height);
-        let is_news = place < MAX_UNCHECKED && !unchecked.contains(&mark);
-        if is_news {
+    /// Takes in a genuine mark.
+    fn add(&self, witness: PublicKey, mark: Mark) {
+        let (mut unchecked, height) = (lock(&self.unchecked), mark.statement.height);
+        let place = unchecked.partition_point(|it| it.statement.height < height);
+        if place < MAX_UNCHECKED && !unchecked.contains(&mark) {
+            tracing::info!(%witness, height, "a witness has shown a mark that is yet to be checked");
             unchecked.insert(place, mark);
             unchecked.truncate(MAX_UNCHECKED);
             self.added.notify_one();
         }
-        is_news
     }
 
     async fn save(&self) -> Result<(), FileError> {
@@ -147,12 +146,13 @@ pub(crate) async fn consult(shared: &Shared) {
 /// Collects the marks of a sample of nodes. Says whether any replied, or there are none to ask.
 async fn ask_nodes(shared: &Shared) -> bool {
     let listing = shared.directory.listing();
-    let ask = |node| shared.network.client().call(node, &RecallMark, SAMPLE_TIMEOUT);
+    let client = shared.network.client();
+    let ask = async |node: &Peer| (node.key, client.call(node, &RecallMark, SAMPLE_TIMEOUT).await);
     let mut replies: FuturesUnordered<_> =
         listing.nodes.sample(&mut rand::rng(), SAMPLE_NODES).map(ask).collect();
     let (mut awaited, mut is_heard) = ((2 * replies.len()).div_ceil(3), replies.is_empty());
     while awaited > 0
-        && let Some(reply) = replies.next().await
+        && let Some((witness, reply)) = replies.next().await
     {
         // A node that has yet to be upgraded holds no mark.
         is_heard |= matches!(reply, Ok(_) | Err(net::Error::Refused(net::Refusal::UnknownCall)));
@@ -161,7 +161,7 @@ async fn ask_nodes(shared: &Shared) -> bool {
         {
             awaited -= 1;
             hold_back_until(shared, mark.statement.height);
-            shared.witnesses.add(mark);
+            shared.witnesses.add(witness, mark);
         }
     }
     is_heard
@@ -176,7 +176,7 @@ async fn peers_are_answering(shared: &Shared) -> bool {
 }
 
 /// Takes a mark that anyone has shown us, and says whether it is on our log or too old to tell.
-pub(crate) async fn hear(shared: &Shared, mark: Mark) -> bool {
+pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> bool {
     let (witnesses, LogMark { height, block }) = (&shared.witnesses, mark.statement);
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
@@ -187,7 +187,7 @@ pub(crate) async fn hear(shared: &Shared, mark: Mark) -> bool {
     if !is_known && !is_genuine(shared, &mark).await {
         return false;
     }
-    witnesses.add(mark);
+    witnesses.add(witness, mark);
     let holds_back = {
         let mut last = lock(&witnesses.held_back_at);
         let is_due = height > witnesses.height()

@@ -31,7 +31,7 @@ pub(super) async fn testify(
         let _waiting = desk.take_place(&ration.waiting)?;
         let _turn = ration.working.acquire().await;
         // A witness that took our mark in exchange would lose the evidence against it.
-        if !witnesses::hear(&desk.shared, held).await {
+        if !witnesses::hear(&desk.shared, caller, held).await {
             return None;
         }
     }
