@@ -18,7 +18,8 @@ The inherited tenants, the rival receipts and the marks for one key are gone. Su
 
 **The cost.** A second honest tenant in the same folder must pass `--tenant` every time. So must a lab that uses two gateways with different keys, unless it gives each a folder.
 
-**A mistake on the way.** The pin file was first made when the folder was opened, before `put` walked its files. With the receipts inside the saved folder, `put` would have saved that file and then changed it. We saw this by reading, and it is now written with the first receipt.
+**Two mistakes on the way.** `receipt` at first compared a fetched receipt only with those of the tenant that it named, so a forgery under another key drew no warning. Reading a failure of `renewal::zeros_under_the_files_checksum_pass_neither_renew_nor_audit` showed that.
+The pin file was first made when the folder was opened, before `put` walked its files. With the receipts inside the saved folder, `put` would have saved that file and then changed it. We saw this by reading, and it is now written with the first receipt.
 
 ## Whose deletion was that?
 

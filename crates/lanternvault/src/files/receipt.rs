@@ -52,8 +52,8 @@ impl FetchReceipt {
         let checker = self.trust.checker()?;
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
-        let drawer = self.drawer.open(self.trust.key()?)?;
-        let own = drawer.own_like(&receipt);
+        let drawer = self.drawer.open_own(self.trust.key()?)?;
+        let own = drawer.own(&self.file).despite_damage().remove(&self.file.key);
         if own.is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same) {
             note(
                 "warning: this is not the version that you have a receipt for, and it may have \

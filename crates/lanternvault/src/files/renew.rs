@@ -217,7 +217,7 @@ impl Listing {
             let _reading = self.reads.acquire().await?;
             check_same(&self.reader, &own.receipt, &shown).await?;
         }
-        Ok(shown)
+        self.drawer.check_tenant(&shown).map(|()| shown)
     }
 
     /// The same, and keeps it if the lab's own is for an earlier version, which will not be renewed.
@@ -259,8 +259,7 @@ impl Listing {
 
     async fn fetch(&self, listed: &Listed) -> Result<Receipt> {
         let file = self.place.with_key(listed.key.clone());
-        let shown = fetch_checked(&self.s3, &file, &self.drawer.checker).await?;
-        self.drawer.check_tenant(&shown).map(|()| shown)
+        fetch_checked(&self.s3, &file, &self.drawer.checker).await
     }
 }
 

@@ -228,13 +228,14 @@ impl Auditor {
             true => fetch_checked(&self.s3, &file, &self.checker).await,
             false => kept.clone().map(|own| own.receipt).context("nobody names this file"),
         };
-        let receipt = match receipt.and_then(|it| self.drawer.check_tenant(&it).map(|()| it)) {
+        let receipt = match receipt {
             Ok(receipt) => receipt,
             Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
         };
         kept.iter().for_each(|own| own.warn_if_back(&receipt));
         let entry = &receipt.claim.entry;
         let contents = self.check_contents(kept.as_ref().map(|own| &own.receipt), &receipt).await;
+        let contents = contents.and_then(|it| self.drawer.check_tenant(&receipt).map(|()| it));
         if let Some(own) = kept.as_ref().filter(|_| may_follow && contents.is_ok())
             && let Err(error) = self.drawer.follow(own, &receipt)
         {
