@@ -17,6 +17,10 @@ PART = 5 << 20
 HOT_KEYS = 10
 START = time.monotonic()
 ANONYMOUS = ("", "")
+# A seal that costs next to nothing, so that far more writes race. Scenarios that time a seal use plain `rig`.
+QUICK = dict(insecure="true", segment_bytes=256 << 10, rounds=1, window_slots=10, deadline_ms=1000, append_ticks=15)
+# Where a verifier keeps the ledger, apart from its votes and shares.
+LEDGER = ("data", "secrets/blocks", "secrets/backup")
 Request = namedtuple("Request", "method target headers body")
 Reply = namedtuple("Reply", "status code headers body cut")
 
@@ -64,6 +68,8 @@ def isolate():
 class Process:
     """One role. Signals go through a pidfd, so they can never reach another's process."""
     may_start = True
+    id: str
+    argv: list[str]
 
     def __init__(self, about):
         self.__dict__.update(about)
@@ -131,6 +137,15 @@ def start(processes):
 def replace(folder, source=None):
     shutil.rmtree(folder)
     shutil.copytree(source, folder) if source else folder.mkdir(mode=0o700)
+
+
+def replace_ledger(verifier, home=None, folders=LEDGER):
+    """Gives a dead verifier the ledger from a copy of its home, or none."""
+    for folder in folders:
+        shutil.rmtree(verifier.home / folder, ignore_errors=True)
+        if home and (home / folder).exists():
+            shutil.copytree(home / folder, verifier.home / folder)
+    verifier.data.mkdir(mode=0o700, exist_ok=True)
 
 
 class Wires:
@@ -223,7 +238,7 @@ class Net:
         self.history, self.lock, self.ids = open(self.path, "w"), threading.Lock(), itertools.count(1)
         self.saved, self.heard, self.closing, self.threads, self.errors = [], defaultdict(dict), threading.Event(), [], []
         self.snapshots, self.tagged, self.receipts, self.buckets, self.pinned = {}, [], [], ["lab"], threading.local()
-        self.records_ledger, self.explained = True, set()
+        self.has_old_gateways, self.explained = False, set()
 
     @property
     def rng(self):
@@ -346,7 +361,7 @@ class Net:
 
     def status(self):
         t0, said = now(), self.cli("status", timeout=12)
-        if said and self.records_ledger:
+        if said:
             nodes = {it["id"]: [it["replicas"], it["collateral"], it["suspended"]] for it in said[0]["nodes"]}
             self.record("status", t0, window=said[0]["window"], under_replicated=said[0]["under_replicated"], nodes=nodes)
         return said[0] if said else None
@@ -374,7 +389,7 @@ class Net:
         return self.window()
 
     def hear_verdicts(self):
-        for verifier in list(self.verifiers) if self.records_ledger else []:
+        for verifier in list(self.verifiers):
             t0, lines, known = now(), self.cli("verdicts", "--verifier", verifier.id, timeout=3), self.heard[verifier.id]
             if lines is not None:
                 said = {(line["window"], line["node"]): [line["passed"], line["faulty_replicas"]] for line in lines}
@@ -435,24 +450,29 @@ class Net:
                 start(self.gateways)
 
     def back_up_ledger(self):
-        """Takes a backup that is no older than the present state."""
-        verifier, path = self.verifiers[0], self.dir / f"backup-{next(self.ids)}"
-        height = verifier.metric("verifier_height")
+        """Takes a backup at each verifier that is no older than the present state."""
+        height = self.verifiers[0].metric("verifier_height")
 
-        def attempt():
-            path.unlink(missing_ok=True)
-            return (said := self.cli("verifier", "backup", path, "--config", verifier.config)) and said[0]["height"] >= height
+        def back_up(verifier):
+            def attempt():
+                path.unlink(missing_ok=True)
+                return (said := self.cli("verifier", "backup", path, "--config", verifier.config)) and said[0]["height"] >= height
 
-        assert until(attempt, 180, 1) < math.inf, "no backup could be taken"
-        return path
+            path = self.dir / f"backup-{next(self.ids)}"
+            assert until(attempt, 180, 1) < math.inf, "no backup could be taken"
+            return path
 
-    def restore_ledger(self, backup, meanwhile=lambda: None):
-        """The steps of docs/deploy.md."""
+        return each(back_up, self.verifiers)
+
+    def restore_ledger(self, backups, meanwhile=lambda: None):
+        """Every checkpoint and local backup is lost. Then come the steps of docs/deploy.md."""
         with self.harm("restart from a backup", self.gateways + self.verifiers):
             kill(self.gateways + self.verifiers)
+            for verifier in self.verifiers:
+                replace_ledger(verifier, folders=("data", "secrets/backup"))
             meanwhile()
-            done = [subprocess.run([self.binary, "verifier", "restore", backup, "--number", "1", "--config", verifier.config],
-                                   capture_output=True, text=True) for verifier in self.verifiers]
+            done = [subprocess.run([self.binary, "verifier", "restore", backup, "--config", verifier.config],
+                                   capture_output=True, text=True) for verifier, backup in zip(self.verifiers, backups)]
             self.claim("backup_is_restored", not any(it.returncode for it in done), f"errors: {[it.stderr for it in done if it.returncode]}")
             start(self.verifiers)
             until(self.status, 60)
@@ -573,11 +593,10 @@ class Net:
         return {"id": f"w{id}", "seed": id, "size": size}
 
     def write(self, kind, key, file, method, query={}, headers={}, body=b"", condition=None, more={}, **how):
-        if condition and condition[0] != "version":
+        if condition:
             headers = headers | ({"if-none-match": "*"} if condition[0] == "absent" else {"if-match": condition[1]})
         t0, reply = now(), self.call(method, key, query, headers, body, **how)
-        # A delete that names a version repeats that name, and does not give its marker's.
-        version = None if "versionId" in query else reply.headers.get("x-amz-version-id")
+        version = reply.headers.get("x-amz-version-id")
         event = self.record("write", t0, kind=kind, key=key, **file, **more, **{"if": condition}, gateway=how.get("gateway", 0),
                             status=None if reply.cut and reply.status == 200 else reply.status, code=reply.code, version=version)
         if outcome(event) == "saved" and file["id"]:
@@ -616,9 +635,8 @@ class Net:
                    "x-amz-metadata-directive": "REPLACE", "x-amz-meta-id": file["id"]}
         return self.write("copy", key, file, "PUT", {}, headers, more={"source": source["key"], "source_etag": etag}, **how)
 
-    def delete(self, key, version=None, **how):
-        query, how = ({"versionId": version}, how | {"condition": ["version", version]}) if version else ({}, how)
-        return self.write("delete", key, {"id": None}, "DELETE", query, **how)
+    def delete(self, key, **how):
+        return self.write("delete", key, {"id": None}, "DELETE", **how)
 
     def delete_all(self, keys, **how):
         """One batch. `keys` gives each key's condition, which is None or an ETag."""
@@ -809,8 +827,8 @@ class Net:
             seen, dice = self.get(key, cached=True, gateway=self.any_gateway(), timeout=15), random.random()
             condition = ["etag", seen["etag"]] if seen["etag"] else ["absent"]
             source = next((it for it in self.saved[-300:] if it["id"] == seen["id"]), None)
-            if seen["etag"] and dice < 0.12:
-                self.delete(key, seen["version"], **how)
+            if seen["etag"] and dice < 0.12 and not self.has_old_gateways:
+                self.forbidden("versions_cannot_be_deleted", "DELETE of a version", "DELETE", key, {"versionId": seen["version"]}, **how)
             elif seen["etag"] and dice < 0.24:
                 self.delete(key, condition=condition, **how)
             elif seen["etag"] and dice < 0.32:

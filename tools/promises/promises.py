@@ -12,13 +12,12 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
+import recovery, upgrades
 from history import Check, content, load, outcome
-from network import ANONYMOUS, BASE_PORT, PART, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
-from network import say, send, start, until, xml
+from network import ANONYMOUS, BASE_PORT, LEDGER, PART, QUICK, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
+from network import replace_ledger, say, send, start, until, xml
 
-# A seal that costs next to nothing, so that far more writes race. Scenarios that time a seal use plain `rig`.
-QUICK = dict(insecure="true", segment_bytes=256 << 10, rounds=1, window_slots=10, deadline_ms=1000, append_ticks=15)
-SCENARIOS = {}
+SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS}
 # A verifier that is cut off confirms leases for five minutes, and after a handover a successor may have to outwait that.
 AFTER_HANDOVER_S = 400
 
@@ -135,7 +134,7 @@ def disks(net):
     """Nodes' and verifiers' disks come back old, rotten, short or empty. Then a file loses two replicas, and at last all three."""
     net.launch(nodes=10, regions=5, **QUICK)
     rng, verifier = net.rng, net.rng.choice(net.verifiers)
-    files = lambda process: sorted(path for path in process.data.rglob("*") if path.is_file())
+    files = lambda process: sorted(path for folder in LEDGER for path in (process.home / folder).rglob("*") if path.is_file())
 
     def damage(what, victim, spoil, has_old_votes=False):
         with net.harm(what, [victim], lasting=True):
@@ -166,14 +165,14 @@ def disks(net):
             old_node, old_verifier = net.snapshot(a.data, [a]), net.snapshot(verifier.home, [verifier])
         time.sleep(25)
         damage("roll back", a, lambda it: replace(it.data, old_node))
-        damage("roll back", verifier, lambda it: replace(it.data, old_verifier / it.data.name))
+        damage("roll back", verifier, lambda it: replace_ledger(it, old_verifier))
         damage("flip bits", b, lambda it: [flip(rng, path, 20) for path in files(it) if path.stat().st_size > 1000])
         damage("roll back, with its votes", verifier,
                lambda it: [replace(it.home / old.name, old) for old in old_verifier.iterdir() if old.is_dir()], has_old_votes=True)
         damage("truncate", c, lambda it: [os.truncate(path, path.stat().st_size // 2 + 1) for path in files(it) if path.stat().st_size > 1000])
         damage("flip bits", verifier, lambda it: [flip(rng, path, 20) for path in files(it) if path.stat().st_size > 1000])
         damage("truncate", verifier, lambda it: [os.truncate(path, path.stat().st_size // 2 + 1) for path in files(it) if path.stat().st_size > 1000])
-        damage("wipe", verifier, lambda it: replace(it.data))
+        damage("wipe", verifier, replace_ledger)
     until(net.is_whole, 120)
     *doomed, survivor = net.holders(write := net.save("lab/cold/last", 100_000))
     with net.harm("destroy two replicas, and restart the third", [*doomed, survivor], lasting=True):
@@ -229,14 +228,13 @@ def amnesia(net):
         time.sleep(3)
         keep_copies()
 
-    def forget(what, count, others_too=False, folders=("data",)):
+    def forget(what, count, others_too=False, folders=LEDGER):
         victims = rng.sample(net.verifiers, count)
         with net.harm(what, victims):
             kill(net.verifiers if others_too else victims)
             for victim in victims:
-                copy = rng.choice([*copies[victim][-3:], *[None] * (folders == ("data",))])
-                for folder in folders:
-                    replace(victim.home / folder, copy and copy / folder)
+                copy = rng.choice([*copies[victim][-3:], *[None] * (folders == LEDGER)])
+                replace_ledger(victim, copy, folders)
             # The others come back later, so the forgetful are first alone with each other.
             start(victims)
             time.sleep(rng.choice([0, 8]))
@@ -246,14 +244,14 @@ def amnesia(net):
     def all_forget():
         with net.harm("every disk is old or empty for a while", net.verifiers):
             kill(net.verifiers)
-            true, old = [net.snapshot(verifier.data, []) for verifier in net.verifiers], rng.choice([None, -1, 0])
+            true, old = [net.snapshot(verifier.home, []) for verifier in net.verifiers], rng.choice([None, -1, 0])
             for verifier in net.verifiers:
-                replace(verifier.data, None if old is None else copies[verifier][old] / "data")
+                replace_ledger(verifier, None if old is None else copies[verifier][old])
             start(net.verifiers)
             time.sleep(20)
             kill(net.verifiers)
             for verifier, copy in zip(net.verifiers, true):
-                replace(verifier.data, copy)
+                replace_ledger(verifier, copy)
             start(net.verifiers)
         is_back("the true disks are brought back", net.verifiers)
 
@@ -617,7 +615,7 @@ def soak(net):
     """Steady load and no faults. Terms are three minutes, so memory, descriptors and disks should all level off."""
     net.launch(**QUICK | dict(term_windows=18, open_windows=3))
     net.claim("renewal_is_off", net.call("PUT", "lab", {"renewal": "off"}).status in (200, 204), "so that terms can end")
-    # With the default, a verifier's files would grow for longer than the run.
+    # With the default, a verifier's files would grow for longer than the run. Blocks are deleted only behind a backup.
     for verifier in net.verifiers:
         verifier.configure(keep_blocks=2048)
     net.outage("stop", net.verifiers, 0)
@@ -638,13 +636,13 @@ def soak(net):
             of = lambda field: [int(re.search(field + r":\s+(\d+)", status)[1]) for status in statuses]
             figures = {"RSS MB": [kib / 1000 for kib in of("VmRSS")], "threads": of("Threads"),
                        "descriptors": [len(os.listdir(f"/proc/{process.pid}/fd")) for process in processes],
-                       "disk MB": [disk_bytes(process.data) / 1e6 for process in processes],
+                       "disk MB": [sum(disk_bytes(path) for folder in LEDGER if (path := process.home / folder).exists()) / 1e6 for process in processes],
                        "log MB": [(process.home / "log").stat().st_size / 1e6 for process in processes]}
             for name, values in figures.items():
                 samples[role, name].append(statistics.mean(values))
             net.record("sample", now(), role=role, **figures)
 
-    with net.load((16, write, 0.3), (4, read, 0.08), (1, lambda: net.list("lab/hot/"), 10), (1, sample, 15)):
+    with net.load((16, write, 0.3), (4, read, 0.08), (1, lambda: net.list("lab/hot/"), 10), (1, sample, 15), (1, net.back_up_ledger, 30)):
         time.sleep(net.args.seconds or 1200)
     for (role, name), values in samples.items():
         fifths = [round(statistics.mean(values[n * len(values) // 5:(n + 1) * len(values) // 5]), 1) for n in range(5)]
@@ -732,8 +730,8 @@ def mayhem(net):
     def old_disk(victim):
         with net.harm("an old or empty disk", [victim], lasting=True):
             victim.kill()
-            copies[victim].append(net.snapshot(victim.data, []))
-            replace(victim.data, net.rng.choice([None, *copies[victim][-3:-1]]))
+            copies[victim].append(net.snapshot(victim.home, []))
+            replace_ledger(victim, net.rng.choice([None, *copies[victim][-3:-1]]))
             victim.start()
 
     def cut(what, links):
@@ -1404,7 +1402,7 @@ def tenants(net):
     secrets = [net.env["AWS_SECRET_ACCESS_KEY"].encode(), neighbour[1].encode(), b"the neighbour's"]
     secrets += [content(write["seed"], write["size"])[:32] for write in net.saved[:8]]
     seen = []
-    for path in [*(path for process in net.nodes + net.verifiers for path in process.data.rglob("*")), *(it.home / "log" for it in net.processes)]:
+    for path in [*(path for process in net.nodes + net.verifiers for folder in LEDGER for path in (process.home / folder).rglob("*")), *(it.home / "log" for it in net.processes)]:
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
             data = path.read_bytes()
             seen += [path.name] * any(secret in data for secret in secrets)
@@ -1461,18 +1459,15 @@ def reseal(net):
 
 
 def back_up_and_restore(net, meanwhile=lambda: None):
-    """Files are saved before a backup and after it. Gives the writes of each time, and two earlier files that were deleted after it.
-
-    A restore takes the ledger back to the backup's window, so neither windows nor verdicts are recorded.
-    """
-    net.records_ledger = False
+    """Files are saved before a backup and after it. Gives the writes of each time, and two earlier files that were deleted after it."""
     net.launch(**QUICK)
     *earlier, one, other = net.fill(22, lambda: net.rng.choice([100, 5000, 300_000]))
-    backup = net.back_up_ledger()
+    backups = net.back_up_ledger()
     later = net.fill(20, lambda: net.rng.choice([100, 5000, 300_000]))
     assert all(outcome(write) == "saved" for write in [*earlier, *later, net.delete(one["key"]), net.delete(other["key"])]), "a write failed"
     net.until_sealed()
-    net.restore_ledger(backup, meanwhile)
+    with recovery.nothing_withdrawn(net, "after the restore"):
+        net.restore_ledger(backups, meanwhile)
     return earlier, later, [one, other]
 
 
@@ -1498,20 +1493,22 @@ def restore(net):
     are_read(net, "saved_can_be_read", "after a rebuild", earlier + new)
     answers = [net.get(write["key"])["status"] for write in deleted]
     net.claim("deleted_stays_deleted", answers == [404, 404], f"the file that was deleted twice gives {answers[0]}, and the other {answers[1]}")
+    net.settle(rebuild=False)
 
 
 @scenario
 def orphans(net):
-    """The same, for the files that were saved after the backup: the restored ledger does not know them, but they were acknowledged."""
+    """The same, for the files that were saved after the backup, which the verifiers must replay."""
     _, later, _ = back_up_and_restore(net)
     time.sleep(6 * net.window_s)
     rebuild(net)
     are_read(net, "later_files_stay", "after a restore and a rebuild", later)
+    net.settle(rebuild=False)
 
 
 @scenario
 def bereft(net):
-    """The same, but the catalogue is lost together with the ledger, so only the nodes have the later files and deletions."""
+    """The same, but the catalogue is lost together with the checkpoints."""
     earlier, later, deleted = back_up_and_restore(net, lambda: replace(net.catalogue))
 
     def is_complete():
@@ -1532,6 +1529,7 @@ def bereft(net):
     time.sleep(6 * net.window_s)
     rebuild(net)
     all_stay("after another rebuild")
+    net.settle(rebuild=False)
 
 
 @scenario
@@ -2027,7 +2025,7 @@ def main():
     parser.add_argument("--postgres", action="store_true", help="keep the catalogue in a PostgreSQL that the run starts and harms")
     parser.add_argument("--out", metavar="DIR", help="keep the history and the logs here")
     args = parser.parse_args()
-    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings") else 1)
+    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling") else 1)
     isolate()
     net = Net(args)
     say("checking", net.binary)
