@@ -13,34 +13,53 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 **The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
-[tails and their deadlines](tails-in-the-ledger.md) · [money](money.md) · [outages and maintenance](outages.md) · [the repair queue](repair-queue.md) · [copysets](copysets.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md)
+[tails and their deadlines](tails-in-the-ledger.md) · [money](money.md) · [outages and maintenance](outages.md) · [the repair queue](repair-queue.md) · [copysets](copysets.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md) ·
+[recovery that never rolls back](no-rollback.md) · [upgrading a live network](upgrading-a-live-network.md) · [offers of copies](offers.md)
 
-**Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md)
+**Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
+[pacing a verifier's replies](pacing-a-verifier.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
-[sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md)
+[sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md) ·
+[one schema and one migration](catalogue-schema.md) · [its crates and parts](gateway-crates.md) · [differences from S3](differences-from-s3.md)
 
-**For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md)
+**For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md) ·
+[checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
 
 **Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
-[a review of the code](code-review.md) · [the check after the last fixes](final-check.md) · [the check of the promises](promise-check.md) · [tests on a slow machine](slow-machines.md)
+[a review of the code](code-review.md) · [the check after the last fixes](final-check.md) · [the check of the promises](promise-check.md) · [tests on a slow machine](slow-machines.md) ·
+[the limits of verdicts](checking-the-limits.md)
 
 ## Bugs
 
-Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
+Each page says how the bug showed, its cause, the fix, the test and the cost. These are open, at least in part:
+
+- [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
+- [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
+- [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
+- [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
+- [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
+
+What remains of these is a [stated limit](../docs/promises.md#limits-of-verdicts):
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
-- [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)
 - [Five promises that verdicts do not keep](limits-of-verdicts.md)
+- [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
+- [A verifier's pause hid an outage of its link, and honest nodes got strikes](bug-pause-hides-an-outage.md)
+- [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
+
+These are fixed, or went with the code that had them:
+
+- [An honest node with a choked uplink forfeited its collateral](bug-choked-uplink-forfeits.md)
+- [Hosts, paths and disks that cannot work](bug-hosts-paths-and-mounts.md)
+- [A rebuild showed a file whose tombstone had ended](bug-tombstone-ended-unseen.md)
+- [One bad entry stopped a whole walk](one-bad-entry.md)
 - [A restore withdraws verdicts, and gave others under the same names](bug-restore-withdraws-verdicts.md)
-
-These are fixed but for a case or two, which the known issues describe:
-
 - [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [After a restore, an old catalogue preferred a file's forgotten copy to the proved one](bug-old-catalogue-after-a-restore.md)
@@ -52,7 +71,6 @@ These are fixed but for a case or two, which the known issues describe:
 - [`audit` left out files that the lab had saved with another access key](bug-audit-left-out-a-second-key.md)
 - [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
 - [With a key that had only ever audited, `audit` passed over a removed file](bug-audit-with-a-second-key.md)
-- [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
@@ -61,15 +79,6 @@ These are fixed but for a case or two, which the known issues describe:
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [What a ninth failed repair had copied was forgotten](bug-ninth-leftover-forgotten.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
-- [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
-- [A verifier's pause hid an outage of its link, and honest nodes got strikes](bug-pause-hides-an-outage.md)
-- [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
-- [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
-- [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
-- [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
-
-These are fixed:
-
 - [A dump that was restored only in part was taken for a whole catalogue](bug-partly-restored-dump.md)
 - [After a restore, a repair could get the id of one from the lost history](bug-repair-id-reused.md)
 - [A network that began under version 8 of the rules was replayed under version 9](bug-genesis-replayed-under-new-rules.md)

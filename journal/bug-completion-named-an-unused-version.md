@@ -8,6 +8,6 @@
 
 **The fix.** A later leave replaces an earlier one. And if a status has already gone out with one version and the call then ends with another, the body is an error and the connection is broken, so that the client asks again. That holds for copies too.
 
-**The test** is `an_early_status_names_the_version_that_was_saved_or_ends_in_an_error`, in the gateway's `s3/early.rs`.
+**The test** is `an_early_status_names_the_version_that_was_saved_or_ends_in_an_error`, in the gateway's `s3/src/early.rs`.
 
 **The cost.** Such a client rarely needs one more attempt.

@@ -1,5 +1,7 @@
 # After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester found it in 6f06f79.
 
 **How it showed.** The verifiers died within a slot of acknowledging an overwrite, so none of its three nodes had yet seen the ledger list it. One of them came back with an empty disk, the catalogue was lost, and the ledger was restored.

@@ -1,5 +1,7 @@
 # After a restore, files on nodes that had joined since the backup could be missed
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester found it in 6f06f79.
 
 **How it showed.** Three nodes joined after the backup, while all the older ones were down, and took some uploads. The ledger and the catalogue were lost, and the ledger was restored.

@@ -1,5 +1,7 @@
 # After a restore, the holders of later files could leave before they were searched
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester found it in 463e931.
 
 **How it showed.** A file was overwritten after a backup, and the ledger and the catalogue were then lost. After the restore, the three nodes that held the new version gave notice, and `status` dropped them 13 s later.

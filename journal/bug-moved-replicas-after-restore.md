@@ -1,4 +1,6 @@
 # After a restore, files whose replicas had all moved were never proved again
+
+*This page describes the code at b1aef5fb, which has since been removed.*
 **Who found it.** Two independent testers, who restored ledgers on networks of real processes. One found the moved replicas, and the other the second restore.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Restoring a newer backup after an older one lost a segment that both had
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** Two independent testers found it, each by restoring two backups in turn.
 
 **How it showed.** An older backup of the ledger had a segment that was still filling, and a newer one had it complete and sealed. After the older had been restored and then the newer, all three holders

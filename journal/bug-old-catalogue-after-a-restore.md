@@ -1,5 +1,7 @@
 # After a restore, an old catalogue preferred a file's forgotten copy to the proved one
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester, who ran the guides' procedures one after another on a network of real processes. The other cases below were found by reading.
 
 **How it showed.** Files were saved after a backup of the ledger, and the catalogue was copied. The backup was restored, and the gateway saved the files again. Later their first nodes left, and the gateway's disk was replaced by the copy.

@@ -26,7 +26,7 @@ The spool had the same flaw: each tenant may announce uploads for half of the ro
 
 **Cause.** Shares were bounded, but nothing that had been given could be taken back, and one byte every 30 s keeps a request alive.
 
-**Fix.** The gateway counts how long it waits for each client (`s3/pace.rs`). A client that has fallen 10 s behind 256 KiB/s is slow. When a transfer is first in line for the reserve, or a modest upload is crowded out of the spool,
+**Fix.** The gateway counts how long it waits for each client (`s3/src/pace.rs`). A client that has fallen 10 s behind 256 KiB/s is slow. When a transfer is first in line for the reserve, or a modest upload is crowded out of the spool,
 the gateway closes the connection of the slow client that holds most for what it moves, and repeats that until there is room. While there is room for everyone, no client is closed however slow it is.
 A tenant's keys with limits also have a place in the reserve that is apart from their owner's.
 

@@ -8,7 +8,7 @@
 
 **A first fix** refused a database that lacks the foreign keys, which a restore makes last, or that lists files but has no versions, claims or buckets. If any other table failed, the loss went unnoticed: an empty `objects` hid every name from listings, and an empty `usage` forgot what tenants had spent.
 
-**The fix.** Triggers keep a mark for each table that has rows, in the transaction that changes it, so a dump has the marks of its own moment (`catalogue/marks.rs`). A gateway refuses a database in which a marked table is empty, the marks themselves are missing, or a table lacks its primary key.
+**The fix.** Triggers keep a mark for each table that has rows, in the transaction that changes it, so a dump has the marks of its own moment (`catalogue/src/marks.rs`). A gateway refuses a database in which a marked table is empty, the marks themselves are missing, or a table lacks its primary key.
 The first check stays, for dumps that have no marks. The guide says to restore in one transaction.
 
 **The tests.** `a_dump_that_was_restored_only_in_part_is_refused` has the first cases. `a_dump_is_refused_whichever_table_was_left_empty_and_is_taken_if_none_was` restores a real dump, and then empties each table in turn.
@@ -19,7 +19,7 @@ The first check stays, for dumps that have no marks. The guide says to restore i
 
 A dump that was made with `--inserts` is restored row by row, so a table can keep its mark and still lack rows.
 
-**The fix.** Triggers also keep the number of each table's rows (`catalogue/counts.rs`). A gateway counts the rows at its start, unless the database is the one that was last counted, and refuses it if any number is wrong.
+**The fix.** Triggers also keep the number of each table's rows (`catalogue/src/counts.rs`). A gateway counts the rows at its start, unless the database is the one that was last counted, and refuses it if any number is wrong.
 It tells that by a row which names its own cluster, table and transaction, since a restore writes that row anew. Each table and its number are read in one snapshot, so counting holds up no other gateway.
 
 A dump that lacked rows of `migrations` used to fail with "already exists". It is now called partly restored too, if a step is missing from the middle, or a table exists that only a later step makes.

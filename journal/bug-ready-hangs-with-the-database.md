@@ -8,6 +8,6 @@
 
 **The fix.** A probe gets a 503 after 5 s.
 
-**The test.** `a_probe_fails_rather_than_wait_behind_a_query_that_hangs` in the gateway's `store/probe.rs`.
+**The test.** `a_probe_fails_rather_than_wait_behind_a_query_that_hangs` in the gateway's `leadership/probe.rs`.
 
 **The cost.** A gateway whose catalogue takes 5 s to answer counts as not ready.

@@ -6,7 +6,7 @@
 
 **The cause.** Other unsigned requests take turns for three of those readers. `/_ready` is answered before that limit.
 
-**The fix.** Probes share their queries (`store/probe.rs`). One query runs at a time, and at most 50 begin in a second. A probe is answered only by a query that began after it arrived, so the answer is as fresh as before, and none is refused.
+**The fix.** Probes share their queries (`leadership/probe.rs`). One query runs at a time, and at most 50 begin in a second. A probe is answered only by a query that began after it arrived, so the answer is as fresh as before, and none is refused.
 
 We looked at the other unsigned requests. `/_lab` is a fixed page, preflights and public reads take the turns above, and all requests share one question to the verifiers at a time.
 

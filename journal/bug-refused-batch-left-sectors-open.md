@@ -1,5 +1,7 @@
 # A refused batch left open the sectors of its hedges and of a rejected append
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent check named it as a suspicion, and the test below confirmed it.
 
 **How it showed.** A gateway that refuses a batch because too few nodes are up [closes the sectors that may hold it](bug-last-write-lost-with-one-disk.md), so that a ledger restored from a later backup knows that it was never saved.

@@ -1,5 +1,7 @@
 # Files from after a backup were lost if the catalogue was lost too
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** We recorded it as what [an earlier fix](bug-files-after-a-backup-unproved.md) left open, and the record names no other finder.
 
 **How it showed.** The ledger was restored from a backup, and the gateway started with an empty or an old catalogue. It did not list the files that were saved after the backup. It served the versions that they had overwritten, and files that had been deleted, with a 200.

@@ -1,5 +1,7 @@
 # A restore withdraws verdicts, and gave others under the same names
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent check of the promises as they are written. The guide to restores already called those verdicts void.
 
 **How it showed.** A node was dead for three windows after a backup, which was then restored. Of 24 verdicts 12 were withdrawn. The windows were judged again under the same numbers, and three failures came back as passes. Nothing in the answers told the new verdicts from the old.

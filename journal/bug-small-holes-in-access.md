@@ -7,7 +7,7 @@ These were found by reading.
 | hole | fix | test |
 |---|---|---|
 | The older kind of presigned URL could be good for 100 years | It is refused while its end is more than a week and 15 minutes away | `test_an_older_url_lasts_no_longer_than_a_week` in `tests/boto/overreach.py` |
-| `s3s` compares that kind's signature in variable time | `s3/older.rs` checks it first, in constant time, so `s3s` sees only right ones | The same case shows that a forged one is refused. No test measures the time |
+| `s3s` compares that kind's signature in variable time | `s3/src/older.rs` checks it first, in constant time, so `s3s` sees only right ones | The same case shows that a forged one is refused. No test measures the time |
 | Signed requests that the guard refused, or that `s3s` could not route, were missing from the access log | Their signatures are checked, and they are logged and then refused | `test_a_signed_request_is_logged_whatever_it_is_refused_for` in `tests/boto/access_log.py` |
 | The dashboard's unit ran as the user who owns every key | It has its own user and its own copy of the genesis | `the_dashboard_does_not_run_as_the_user_who_owns_the_keys`. The unit was checked with `systemd-analyze`, and not started |
 

@@ -1,5 +1,7 @@
 # After a restore, a write was dropped while two of its holders were only down
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester.
 
 **How it showed.** The ledger and the catalogue were lost. Two holders of an acknowledged overwrite were down during the [search of the nodes](bug-restore-and-lost-catalogue.md), and the third had an empty disk.

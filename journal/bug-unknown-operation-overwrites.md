@@ -7,9 +7,9 @@ and `delete_bucket_metadata_configuration` deleted an empty bucket. The real ver
 
 **Cause.** `s3s` routes by the sub-resources that it knows, and takes any other request for a plain put, get or delete. Our guard listed the headers that are forbidden, so it missed everything newer than that list.
 
-**Fix.** `s3/grammar.rs` lists what each operation takes, and the rest is `NotImplemented`. It is checked against the operation that `s3s` has chosen, so the two cannot read a request differently.
+**Fix.** `s3/src/grammar.rs` lists what each operation takes, and the rest is `NotImplemented`. It is checked against the operation that `s3s` has chosen, so the two cannot read a request differently.
 It covers parameters, `x-amz-*` and `If-*` headers, a `Range` or `Content-Range` on a write, method overrides, values such as the storage class, repeats, and a body where none belongs.
-`s3/xml.rs` does the same for XML elements, since `s3s` skips some that it does not know.
+`s3/src/xml.rs` does the same for XML elements, since `s3s` skips some that it does not know.
 
 **Test.** `tests/boto/understood.py`, class `Operations`. One case sends every operation with a sub-resource in botocore's model that we do not have, so it grows with the installed boto3. Three of its four cases fail without the fix, and the fourth is a control.
 

@@ -55,4 +55,4 @@ A receipt may now be an earlier write's if the bytes are the same, unless that w
 
 SQLite checks no bytes, and a claim holds its file's key. A checksum on each claim would stop wrong bytes, but rot in an index would still hide a file or show an
 old version. Checking everything at the start does not scale to five billion files. So each page has 8 bytes of hash, added by a thin layer under SQLite
-(`gateway/src/catalogue/pages.rs`), at the price of a second place with `unsafe`.
+(`catalogue/src/pages.rs`), at the price of a second place with `unsafe`.

@@ -42,4 +42,4 @@ finality in 31 ms. Its API changes monthly, so it is pinned exactly and [kept be
 ## `s3s` for S3 (c8e5df8)
 
 It checks signatures and speaks the XML, which we did not want to write. The prototype showed that it trusts too much: an unsigned `x-amz-copy-source` turns a presigned PUT into a copy of
-any file, and it checks neither Content-MD5 nor CRC32. So `gateway/src/s3/guard.rs` screens each request first, and we check the checksums. It is pinned at 0.14.1, the last that Rust 1.95 builds.
+any file, and it checks neither Content-MD5 nor CRC32. So `s3/src/guard.rs` screens each request first, and we check the checksums. It is pinned at 0.14.1, the last that Rust 1.95 builds.

@@ -3,9 +3,9 @@
 #![no_main]
 
 use arbitrary::Arbitrary;
+use archive::DirectoryKey;
 use fuzz::Damage;
 use fuzz::receipt::{SAVED, Tie, owner};
-use archive::DirectoryKey;
 use protocol::Record;
 
 #[derive(Arbitrary, Debug)]

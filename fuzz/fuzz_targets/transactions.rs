@@ -155,6 +155,7 @@ fn actions(
         (own.clone(), Action::CommitSeals(vec![commit; 1 + usize::from(small[0] >> 7)])),
         (payer(), Action::AppendBatch(masked.into())),
         (payer(), Action::CompleteSegment { sector, segment: first }),
+        (own.clone(), Action::AnnounceRelease(Release::current())),
         (own, Action::GiveUp(vec![replica; end as usize])),
         (voter.clone(), Action::Vote(report)),
         (voter.clone(), Action::Vote(Vote::Cutoff(round))),

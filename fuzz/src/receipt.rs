@@ -3,10 +3,10 @@
 use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
+use archive::DirectoryKey;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_utils::{N3f1, NZU32};
-use archive::DirectoryKey;
 use proof::{Batch, BatchPath, Commitment, DataRoot, DataTree, Layout, PAGE_BYTES, SectorRoot};
 use protocol::threshold::SignatureShare;
 use protocol::*;

@@ -30,12 +30,12 @@ pub(crate) fn python(programs: &Path) -> Result<()> {
     let listed = ruff().args(["check", "--show-files", "tools"]).output()?;
     ensure!(listed.status.success(), "ruff could not list the tools' files");
     let files = String::from_utf8(listed.stdout)?;
-    let files: Vec<_> = files.lines().filter(|file| file.ends_with(".py")).collect();
-    if files.is_empty() {
-        return Ok(());
+    let files: Vec<_> = files.lines().filter(|it| it.ends_with(".py")).map(Path::new).collect();
+    // Each folder is a program of its own, and its older modules have no annotations.
+    for program in files.chunk_by(|one, other| one.parent() == other.parent()) {
+        let mut mypy = Command::new(programs.join("mypy"));
+        mypy.args(["--disallow-untyped-defs", "--follow-imports=silent"]);
+        run(mypy.arg("--ignore-missing-imports").args(program))?;
     }
-    // The older modules have no annotations, so calls into them are not checked.
-    let options =
-        ["--disallow-untyped-defs", "--follow-imports=silent", "--ignore-missing-imports"];
-    run(Command::new(programs.join("mypy")).args(options).args(files))
+    Ok(())
 }
