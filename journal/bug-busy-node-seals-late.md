@@ -1,5 +1,7 @@
 # A node that is short of cores seals late, and goes unpaid
 
+*The two fixes on this page have been replaced by [a new seal queue](seal-queue.md), which also has timings of these seals.*
+
 **Who found it.** Independent checks of the promises. The README had it as a limit.
 
 **How it shows.** In three runs of the check, nodes that were not being harmed failed one window each, for a late seal: `gaps --postgres` (seed 19635907) and `absence` (19635914) at 6f06f79, and `uploads --postgres` (50417013) at 5fb1790.

@@ -31,8 +31,6 @@ const DANGEROUS_SLACK: f64 = 1.25;
 /// A thread at low priority learns that it is starved only when it runs again, which can take most
 /// of a second. So no batch gives way when its deadline is this near, however quick it should be.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(3);
-/// A thread's lanes stay full only if its next batch can gather while this one runs.
-const BATCHES_TO_FILL_LANES: f64 = 1.5;
 /// No segment waits for others for longer than this many lone seals would take.
 const LONGEST_WAIT_SEALS: f64 = 10.0;
 /// The pace is an average over about this many slots.
@@ -446,28 +444,10 @@ impl<T> Queue<T> {
     }
 }
 
-/// The seals that a node has signed for and has not yet made.
-#[derive(Debug, Clone, Copy)]
-pub struct Owed {
-    /// All of them.
-    pub segments: usize,
-    /// Those that cannot be begun, because they may still take more batches.
-    pub filling: usize,
-}
-
 /// Admission. No answer here is larger than `most`, which bounds the search.
 impl<T> Queue<T> {
-    /// How many more segments the node may take now.
-    ///
-    /// A new segment is due in a window, and so after all the others. But it may be filling until
-    /// only a quarter of that is left, and so may all that are filling now.
-    pub fn headroom(&self, seal: &seal::Params, owed: Owed, most: usize) -> usize {
-        let at_the_last_moment = self.fitting(seal, self.window / RATION_PARTS, &[], most);
-        (self.ration(seal, most).saturating_sub(owed.segments))
-            .min(at_the_last_moment.saturating_sub(owed.filling))
-    }
-
-    /// How many seals the node may owe now, with those that have begun.
+    /// How many seals the node may owe now, with those that have begun. A segment may be filling
+    /// until only a quarter of a window is left, so all of them must fit in that.
     pub fn ration(&self, seal: &seal::Params, most: usize) -> usize {
         // A tail that rides along with repairs must not count for their lanes too.
         let own_s = |it: &Begun| self.cpu_s_left(it) * it.dated as f64 / it.segments as f64;
@@ -475,21 +455,14 @@ impl<T> Queue<T> {
         let begun: usize = self.dated_batches().map(|(_, it)| it.dated).sum();
         let has_repairs = self.dated().len() < self.waiting.len()
             || self.begun.values().any(|it| it.dated < it.segments);
-        let horizon = self.horizon(seal);
-        let for_repairs = if has_repairs { horizon / REPAIR_PARTS as u32 } else { Duration::ZERO };
-        most.min(begun + self.fitting(seal, horizon - for_repairs, &ahead_s, most))
+        let time = self.window / RATION_PARTS;
+        let for_repairs = if has_repairs { time / REPAIR_PARTS as u32 } else { Duration::ZERO };
+        most.min(begun + self.fitting(seal, time - for_repairs, &ahead_s, most))
     }
 
     /// The same, if nothing were being sealed.
     pub(crate) fn idle_ration(&self, seal: &seal::Params, most: usize) -> usize {
-        self.fitting(seal, self.horizon(seal), &[], most)
-    }
-
-    /// How much sealing the node may owe: a quarter of a window's worth. A processor whose lanes
-    /// cannot be kept full with that may owe more, as far as the least slack allows.
-    fn horizon(&self, seal: &seal::Params) -> Duration {
-        let for_lanes = self.cpu_time(seal, self.machine.lanes).mul_f64(BATCHES_TO_FILL_LANES);
-        for_lanes.clamp(self.window / RATION_PARTS, self.window.div_f64(LEAST_SLACK))
+        self.fitting(seal, self.window / RATION_PARTS, &[], most)
     }
 
     /// How many segments can be sealed in this time, behind batches with so many CPU seconds left.

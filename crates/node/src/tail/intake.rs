@@ -12,12 +12,11 @@ use proof::Batch;
 use protocol::calls::node::NodeError;
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, SealSoon};
-use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Stage, Tick};
+use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
 
 use super::TailKeeper;
 use super::lending::{Borrower, Promises, Stock};
 use crate::masked::{BatchKey, PadKey};
-use crate::seal_queue::Owed;
 use crate::store::{Replica, StoreError};
 
 const SECTORS_REMEMBERED: usize = 4096;
@@ -191,13 +190,10 @@ impl TailKeeper {
         let usable = in_state(PadState::Free)
             .filter(|&pad| pad.seal == *seal && sound.get(&pad.into()) == Some(&pad.root));
         let lost = in_state(PadState::Lent).filter(|&pad| !sound.contains_key(&pad.into()));
-        let owed = Owed {
-            segments: self.unsealed(&listing) + lost.count(),
-            filling: self.seated(&listing).filter(|it| it.stage == Stage::Filling).count(),
-        };
+        let owed = self.unsealed(&listing) + lost.count();
         Stock {
             free: usable.map(|pad| pad.id).collect(),
-            headroom: self.queue.plan().headroom(seal, owed, self.pad_limit),
+            headroom: self.ration(seal).saturating_sub(owed),
         }
     }
 

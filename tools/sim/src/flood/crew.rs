@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ledger::{Answers, Ledger, synthetic};
 use node::Cores;
-use node::seal_queue::{BatchId, Entry, Machine, Owed, Queue, Sample, restoring_segments};
+use node::seal_queue::{BatchId, Entry, Machine, Queue, Sample, restoring_segments};
 use proof::{Dice, SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
 use protocol::{Action, NodeId, Profile, ReplicaId, SealCommit};
@@ -164,8 +164,7 @@ impl Crew {
     /// Whether a node's ration lets it take another segment.
     pub(super) fn takes_a_segment(&self, profile: &Profile, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(|member| {
-            let owed = Owed { segments: member.owed_segments, filling: 0 };
-            member.queue.headroom(&profile.seal, owed, profile.max_pads as usize) > 0
+            member.owed_segments < member.queue.ration(&profile.seal, profile.max_pads as usize)
         })
     }
 

@@ -310,11 +310,3 @@ fn a_share_of_a_core_counts_for_no_more_than_it_is() {
     let ration = |cores| Bench::with(cores, []).ration();
     assert_eq!([0.1, 0.5, 0.6, 1.0, 1.25, 2.0].map(ration), [1, 8, 16, 24, 25, 48]);
 }
-
-#[test]
-fn a_slow_processor_may_owe_enough_to_fill_its_lanes_but_not_in_segments_that_are_still_filling() {
-    let cost = |segments| seal::wait_at_widths(seal::AVX2_WAITS, segments);
-    let bench = Bench::on(Machine { lanes: 8, cost, ..machine(1.0) });
-    let headroom = |segments, filling| bench.queue.headroom(&SEAL, Owed { segments, filling }, 200);
-    assert_eq!([headroom(0, 0), headroom(8, 8), headroom(8, 0), headroom(9, 0)], [8, 0, 2, 1]);
-}

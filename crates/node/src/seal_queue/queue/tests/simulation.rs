@@ -83,10 +83,12 @@ impl Node {
     /// Offers so many segments, which will be complete after this time.
     fn offer(&mut self, count: usize, filling: Duration) {
         for _ in 0..count {
-            let unqueued = self.unqueued.len();
-            let owed =
-                Owed { segments: unqueued + self.queued().flatten().count(), filling: unqueued };
-            if self.queue.headroom(&SEAL, owed, MOST_PADS) == 0 {
+            let owed = self.unqueued.len() + self.queued().flatten().count();
+            if owed >= self.queue.ration(&SEAL, MOST_PADS) {
+                // A node that has run out of pads stops waiting for the lanes to fill.
+                if self.queue.is_idle() {
+                    self.queue.ripen(self.now);
+                }
                 self.tally.refused += 1;
             } else {
                 self.unqueued.push(Tail { complete: self.now + filling, due: self.now + WINDOW });
@@ -290,8 +292,8 @@ fn a_node_that_is_offered_too_much_seals_most_of_what_its_cores_can() {
     for processor in [1.0, 2.0, 4.0].into_iter().flat_map(processors) {
         let node = Node::new(processor);
         let ceiling = 30.0 * node.ceiling();
-        // Two full batches of the slowest take most of a window, which would leave no slack.
-        let least = if node.lone_s < 7.0 { 0.85 } else { 0.7 };
+        // Without AVX-512 a full batch takes over a quarter of a window, so the ration is narrower.
+        let least = if node.machine.lanes == 16 { 0.85 } else { 0.45 };
         let tally = node.run(30, |node| node.offer(4, Duration::ZERO));
         let used = tally.sealed as f64 / ceiling;
         assert!(used > least && tally.late == 0, "{used} on {processor:?}: {tally:?}");
@@ -300,13 +302,12 @@ fn a_node_that_is_offered_too_much_seals_most_of_what_its_cores_can() {
 
 #[test]
 fn repairs_get_a_share_of_a_node_that_is_offered_too_much() {
-    // The slowest has no slack to spare while its lanes are full, and then tails come first.
-    for processor in [1.0, 4.0].into_iter().flat_map(processors).filter(|it| it.1 < 7.0) {
+    for processor in [1.0, 4.0].into_iter().flat_map(processors) {
         let tally = Node::new(processor).run(30, |node| {
             node.flood();
             node.offer(4, Duration::ZERO);
         });
         let share = tally.repaired as f64 / (tally.repaired + tally.sealed) as f64;
-        assert!((0.25..0.5).contains(&share) && tally.late == 0, "{processor:?}: {tally:?}");
+        assert!(share > 0.25 && tally.sealed > 0 && tally.late == 0, "{processor:?}: {tally:?}");
     }
 }
