@@ -116,6 +116,13 @@ async fn conditions_and_credit_hold_across_gateways(rig: Rig) {
     }
 }
 
+/// A completion's answer, less its `Location`, which must name the gateway that gave it.
+fn completion(rig: &Rig, gateway: usize, answer: rig::Ran) -> Value {
+    let mut answer: Value = answer.json();
+    assert_eq!(answer["Location"].take(), format!("{}/{BUCKET}/f", rig.s3_endpoint(gateway)));
+    answer
+}
+
 async fn parts_sent_to_a_gateway_that_dies_are_completed_at_another(rig: Rig) {
     let begun: Value = s3api_at(&rig, 1, &["create-multipart-upload", "--key=f"]).await.json();
     let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
@@ -131,11 +138,11 @@ async fn parts_sent_to_a_gateway_that_dies_are_completed_at_another(rig: Rig) {
     rig.gateways()[0].empty_data_dir();
     let parts = format!("--multipart-upload={}", serde_json::json!({ "Parts": parts }));
     let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
-    let done: Value = s3api_at(&rig, 1, &complete).await.json();
+    let done = completion(&rig, 1, s3api_at(&rig, 1, &complete).await);
 
     rig.gateways()[0].restart().await;
     assert!(first_answer(&rig.s3(), "f").await.unwrap() == bodies.concat());
-    assert_eq!(s3api_at(&rig, 0, &complete).await.json::<Value>(), done);
+    assert_eq!(completion(&rig, 0, s3api_at(&rig, 0, &complete).await), done);
     assert_eq!(usage(&rig).versions, 1);
 }
 
@@ -163,11 +170,11 @@ async fn a_completion_in_flight_is_joined_across_another_write_and_cannot_be_abo
             abort
         })
     });
-    let first: Value = first.json();
-    assert_eq!(retry.json::<Value>(), first);
+    let first = completion(&rig, 0, first);
+    assert_eq!(completion(&rig, 1, retry), first);
     abort.fails_with("OperationAborted");
     wait_for("the later write", async || usage(&rig).versions >= 2).await;
-    assert_eq!(s3api_at(&rig, 1, &complete).await.json::<Value>(), first);
+    assert_eq!(completion(&rig, 1, s3api_at(&rig, 1, &complete).await), first);
     assert_eq!(rig.read("f").await.unwrap(), later);
     assert_eq!((usage(&rig).versions, usage(&rig).bytes), (2, 1500));
 }

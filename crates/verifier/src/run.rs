@@ -43,6 +43,8 @@ pub async fn run(config: Config) -> Result<(), Error> {
     network.remember_in(config.committee_file());
     let _lock = DataDir::open(&config.data_dir, "verifier", network.genesis().key)?;
     let calls = listen(config.listen, "`listen`").await?;
+    // Consensus takes this port only after a wait for the nodes, which must not hide a mistake.
+    drop(listen(config.consensus_listen, "`consensus_listen`").await?);
     let scrapes = listen(config.metrics_listen, "`metrics_listen`").await?;
 
     let mut registry = daemon::registry();
