@@ -42,12 +42,25 @@ Nodes on the old release get no new work. Today they could do it, but the next c
 The stored networks are 2 MB each, with segments of 16 KiB. Pads are most of that, since they do not compress. With segments of 32 KiB one was 3.7 MB.
 A ledger records its members' ports and a genesis cannot be edited, so each archive has fixed ports, and its tests take turns.
 
-Balances move with every window, so "the same" needed a moment at which nothing moves. With no node running no window closes. The recorder therefore restarts the old verifiers alone to read the ledger, and the test does the same with the new ones.
+Balances move with every window, so "the same" needed a moment at which nothing moves. With no node running no window closes. The recorder therefore restarts the old verifiers alone to read the ledger, and the test does the same with the new ones, beside a stand-in for the one node that they must reach.
 
 The first recording had a sector being placed, whose fee moved while the ledger was read. Letting the old verifiers settle for ten seconds before the copy was worse: they heard no node, and both releases then failed every node for that window.
 Now the gateway and the nodes are killed 0.8 s before the verifiers, which is enough for a placement and less than a deadline.
 
 One wrong guess: that a gateway gives the same receipt for a file for ever. The old gateway had saved a file again after the restore. The recorder now keeps both receipts, and the test reads with each.
+
+## A rolling upgrade under load
+
+`tools/upgrade/rolling.py`, with six clients, four verifiers and six nodes, a debug build, and a machine that was busy with other work. One run each. Verifiers were killed, and nodes and gateways stopped.
+
+| | SQLite | PostgreSQL |
+|---|---|---|
+| from the third verifier's upgrade to the ledger's first answer under rules 10 | 2.7 s | 2.5 s |
+| writes acknowledged, all of which read back | 179 | 195 |
+| requests that got an error | 335 | 235 |
+| failed verdicts, of 54 | 0 | 0 |
+
+Each run first upgraded two verifiers and went back, and left one node on the old release, which kept passing. The migration has not been timed on a ledger of full size.
 
 ## A network under rules 7
 

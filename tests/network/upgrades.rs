@@ -15,6 +15,7 @@ use protocol::{Form, PublicKey, Receipt, Release, ReplicaId};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Stored, random_bytes, wait_for, wait_for_some};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
 
 /// Under rules 9, with SQLite, and once restored from a backup.
 const RESTORED: &str = "rules-9-restored.tar.xz";
@@ -47,6 +48,15 @@ fn unpack(name: &str) -> (Stored, Expected) {
 
 async fn start(members: &[Process]) {
     join_all(members.iter().map(Process::restart)).await;
+}
+
+/// Verifiers answer nothing until they have reached a node. This one replies that it knows no call,
+/// so that it changes nothing on the ledger. It lasts until the set is shut down.
+async fn idle_node(rig: &Rig) -> JoinSet<()> {
+    let config: node::Config = rig.nodes()[0].config();
+    let key = daemon::load_key(&config.key_file).unwrap();
+    let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
+    JoinSet::from_iter([net::serve(listener, &key, net::Router::new(()), <_>::default())])
 }
 
 async fn wait_for_log(member: &Process, words: &str, times: usize) {
@@ -174,6 +184,7 @@ async fn too_few_upgraded_verifiers_change_nothing_and_one_that_missed_the_switc
     let (stored, expected) = unpack(RESTORED);
     let rig = &stored.rig;
     let verifiers = rig.verifiers();
+    let _node = idle_node(rig).await;
     let kept = |verifier: &Process| {
         let folder = &verifier.data_dir;
         (fs::read(verifier.dir.join("secrets/watermark")).unwrap(), folder.join("blocks").exists())
@@ -200,10 +211,30 @@ async fn too_few_upgraded_verifiers_change_nothing_and_one_that_missed_the_switc
 }
 
 #[tokio::test]
+async fn after_the_migration_the_ledger_outlasts_every_data_dir_being_emptied_or_put_back() {
+    let (stored, expected) = unpack(RULES_8);
+    let rig = &stored.rig;
+    let verifiers = rig.verifiers();
+    let _node = idle_node(rig).await;
+    let (put_back, snapshot) = (&verifiers[0].data_dir, rig.path("snapshot"));
+    Ran::of(rig.command("cp").arg("-a").args([put_back, &snapshot])).await.ok();
+    start(&verifiers[..3]).await;
+    for verifier in &verifiers[..3] {
+        wait_for("it to answer", async || verifier.metric("verifier_level").await == 1.0).await;
+    }
+    join_all(verifiers[..3].iter().map(Process::kill)).await;
+    verifiers[..3].iter().for_each(Process::empty_data_dir);
+    fs::rename(snapshot, put_back).unwrap();
+    start(&verifiers[..3]).await;
+    assert_same_ledger(rig, &expected).await;
+}
+
+#[tokio::test]
 async fn verifiers_under_rules_8_that_are_killed_during_the_migration_lose_nothing() {
     let (stored, expected) = unpack(RULES_8);
     let rig = &stored.rig;
     let verifiers = rig.verifiers();
+    let mut node = idle_node(rig).await;
     for moment in ["migrating the ledger", "the upgrade is complete"] {
         start(&verifiers).await;
         let has_come = async || verifiers.iter().any(|verifier| verifier.log().contains(moment));
@@ -214,6 +245,7 @@ async fn verifiers_under_rules_8_that_are_killed_during_the_migration_lose_nothi
     start(&verifiers).await;
     assert_same_ledger(rig, &expected).await;
     join_all(verifiers.iter().map(Process::kill)).await;
+    node.shutdown().await;
     rig.start_again().await;
     assert_carries_on(rig, &expected).await;
 }
