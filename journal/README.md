@@ -30,7 +30,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
-[simulation](simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
+[simulation](simulation.md), and [of the gateways](gateway-simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
 [a review of the code](code-review.md) · [the check after the last fixes](final-check.md) · [the check of the promises](promise-check.md) · [tests on a slow machine](slow-machines.md) ·
 [the limits of verdicts](checking-the-limits.md)
 

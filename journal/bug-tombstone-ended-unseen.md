@@ -14,4 +14,4 @@
 
 The doubt is written to the same file before anything is read, so a crash or a second rebuild keeps it. A doubted file is not renewed, so its paid time goes on marking it.
 
-**What remains.** A bucket's deletion, its settings and a file's tags can be outlived in the same way, and have no paid time to judge them by, so a closed bucket can reopen. Three tests in `endings` are expected to fail, from `a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended` on. The same rule would have to doubt every bucket and every file's tags that are over a term old, whenever the usage file is missing. That needs a way for a tenant to confirm them, which is not built. And if a catalogue and its usage file are put back together, from over a term ago, and every later sector has ended, that looks exactly like a gateway that was down.
+**What remains.** A bucket's deletion, its settings and a file's tags can be outlived in the same way, and have no paid time to judge them by, so a closed bucket can reopen. Three tests in `endings` are expected to fail, from `a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended` on. The same rule would have to doubt every bucket and every file's tags that are over a term old, whenever the usage file is missing. That needs a way for a tenant to confirm them, which is not built. A narrower rule is possible, since these entries are saved again anyway: if each new copy said when it was saved, only those with no copy from the last term would be in doubt. And if a catalogue and its usage file are put back together, from over a term ago, and every later sector has ended, that looks exactly like a gateway that was down.

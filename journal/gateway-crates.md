@@ -14,4 +14,4 @@ The parts follow from who calls whom. Giving each method to the part whose state
 
 **What it cost.** `Reads` has a file of lookups that only pass a question on to the catalogue, since the S3 layer no longer asks it directly. The conversion of a failure to an S3 error lives in `objects`, because Rust allows it only in the crate of one of the two types. The alternative was an explicit conversion at every `?` in the S3 layer.
 
-**Towards a simulation.** A test in `objects` now builds a store with no server and no process, and takes it through a takeover and two rebuilds on the stand-in network. That is still on real time. `objects` reads only tokio's clock for its waits. Virtual time needs three things more: a transport under `net::Client` that has no sockets, a catalogue whose writer is not a thread of its own, since tokio's paused clock runs ahead while it waits for one, and a seed for lease ids and a clock for `now_ms`.
+A store can now be built with no server and no process, which [the simulation](gateway-simulation.md) does.

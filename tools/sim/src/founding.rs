@@ -11,7 +11,8 @@ use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::*;
 use rand::{SeedableRng, rngs::StdRng};
 
-pub(crate) const NODES: usize = 9;
+/// How many nodes a ledger starts with.
+pub const NODES: usize = 9;
 const REGIONS: usize = 4;
 const FUNDS: Credits = Credits(1 << 40);
 
@@ -57,12 +58,18 @@ impl Shape {
     }
 }
 
-pub(crate) fn key(role: &str, index: usize) -> SecretKey {
+/// The same key each time, for a `verifier`, `node` or `gateway` of this number.
+pub fn key(role: &str, index: usize) -> SecretKey {
     SecretKey::from_seed(proof::Seed::of(format!("{role} {index}").as_bytes()).0)
 }
 
+/// What 2f+1 verifiers' shares would make.
+pub fn network_signature(statement: &impl Statement) -> NetworkSignature {
+    SignatureShare::new(statement, &WHOLE_KEY.0, &WHOLE_KEY.1).signature
+}
+
 pub(crate) fn beacon(opened: &RoundOpened) -> NetworkSignature {
-    SignatureShare::new(opened, &WHOLE_KEY.0, &WHOLE_KEY.1).signature
+    network_signature(opened)
 }
 
 /// A stand-in for a share of any beacon. No liar is let make another seat's.
@@ -87,8 +94,13 @@ pub(crate) fn genesis(profile: Profile, verifiers: usize) -> Genesis {
 }
 
 pub(crate) fn empty(shape: Shape) -> Ledger {
+    with_nodes(shape.profile(), shape.verifiers)
+}
+
+/// A ledger with no sector, whose nodes are registered and whose first gateway has credit.
+pub fn with_nodes(profile: Profile, verifiers: usize) -> Ledger {
     let (network, treasury) = (WHOLE_KEY.0, key("treasury", 0));
-    let mut ledger = Ledger::new(genesis(shape.profile(), shape.verifiers));
+    let mut ledger = Ledger::new(genesis(profile, verifiers));
     let fund = |to| sign(&ledger, &treasury, Action::Issue { to, amount: FUNDS });
     let mut block = vec![fund(key("gateway", 0).public())];
     for node in 0..NODES {

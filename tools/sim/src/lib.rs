@@ -10,7 +10,7 @@ mod conduct;
 pub mod durability;
 mod faults;
 pub mod flood;
-mod founding;
+pub mod founding;
 mod gateway;
 mod liars;
 mod listener;

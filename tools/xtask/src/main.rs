@@ -43,11 +43,13 @@ enum Task {
     Attack(Options),
     /// Simulate the ledger and the verifiers among faults, cheaters and liars, seed by seed.
     Sim(Options),
+    /// Simulate two gateways against the real ledger among faults, seed by seed.
+    Storesim(Options),
     /// Harm networks under load, and hold what they say to each promise.
     Chaos(Options),
     /// Run every role as its own process, harm them under load, and judge what clients sent and heard.
     Promises(Options),
-    /// Plant a bug against each promise in a scratch copy, and check that `chaos` or `sim` catches it.
+    /// Plant a bug against each promise in a scratch copy, and check that `chaos` or a simulation catches it.
     Plant(Options),
     /// Run nodes that hold too little beside honest ones, and count the windows that each fails.
     Cheat(Options),
@@ -77,6 +79,7 @@ fn main() -> Result<()> {
         Task::Diary(options) => experiment("diary", options),
         Task::Attack(options) => experiment("attack", options),
         Task::Sim(options) => experiment("sim", options),
+        Task::Storesim(options) => experiment("storesim", options),
         Task::Chaos(options) => experiment("chaos", options),
         Task::Promises(Options { options }) => promises::check(&options),
         Task::Plant(options) => experiment("plant", options),

@@ -25,15 +25,21 @@ struct Options {
     /// Plant the simulation's bugs and run that, and count the seeds that object.
     #[arg(long)]
     sim: bool,
+    /// The same for the simulation of the gateways.
+    #[arg(long, conflicts_with = "sim")]
+    storesim: bool,
     /// How many are run at once, when all have been built.
     #[arg(long, default_value = "1")]
     jobs: NonZeroUsize,
 }
 
 fn main() -> Result<()> {
-    let Options { name: wanted, sim, jobs } = Options::parse();
-    let (bugs, program) =
-        if sim { ("tools/sim/bugs", "sim") } else { ("tools/chaos/bugs", "lanternvault") };
+    let Options { name: wanted, sim, storesim, jobs } = Options::parse();
+    let (bugs, program) = match (sim, storesim) {
+        (true, _) => ("tools/sim/bugs", "sim"),
+        (_, true) => ("tools/storesim/bugs", "storesim"),
+        _ => ("tools/chaos/bugs", "lanternvault"),
+    };
     copy_last_commit()?;
     let patches = fs::read_dir(bugs)?.flatten().map(|entry| entry.path()).sorted();
     let patches = patches.filter(|patch| name_of(patch).contains(&wanted));
@@ -41,7 +47,7 @@ fn main() -> Result<()> {
 
     let mut caught = BTreeMap::new();
     for batch in bugs.chunks(jobs.get()) {
-        let start = |bug: &Bug| if sim { bug.simulation() } else { bug.storm() };
+        let start = |bug: &Bug| if sim || storesim { bug.simulation() } else { bug.storm() };
         let running: Vec<_> = batch.iter().map(start).try_collect()?;
         for (bug, checker) in batch.iter().zip(running) {
             caught.insert(&bug.name, bug.objection(checker)?);

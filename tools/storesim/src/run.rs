@@ -1,0 +1,255 @@
+//! One seed: requests among faults, a calm, and a last rebuild that must find everything.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use catalogue::fixtures;
+use objects::Store;
+use protocol::{Credits, Prices, Profile, Window};
+use sim::founding;
+use tenants::Tenants;
+
+use crate::clients::{self, Shared};
+use crate::gateway::{Folders, Gateway};
+use crate::links::Links;
+use crate::network::Network;
+use crate::{Millis, host};
+
+const STEP_MS: Millis = 10;
+const KEYS: usize = 6;
+const STORM_MS: Millis = 60_000;
+const WINDOW_SLOTS: u32 = 10;
+/// A quarter of it is longer than any one fault keeps both gateways from their jobs.
+const SHORT_TERM_WINDOWS: u32 = 32;
+const LONGEST_FAULT_MS: Millis = 12_000;
+/// With no fault, what takes longer than this never happens.
+const PATIENCE_MS: Millis = 180_000;
+
+struct Run {
+    network: Network,
+    links: Links,
+    machines: [Machine; 2],
+    history: Shared,
+    /// An old copy of a catalogue.
+    backup: PathBuf,
+}
+
+struct Machine {
+    folders: Folders,
+    gateway: Option<Gateway>,
+    /// Until then it is down, or paused if it has a gateway.
+    idle_until: Millis,
+}
+
+/// How often things happen, on average.
+struct Pace {
+    write_ms: Option<Millis>,
+    read_ms: Millis,
+    fault_ms: Millis,
+}
+
+/// Gives what the run reached, or the promise that it broke.
+pub(crate) fn run(seed: u64, has_short_terms: bool, is_traced: bool) -> Result<String, String> {
+    // Random names would be the same for all who run this seed at once.
+    let prefix = format!("storesim-{}-", std::process::id());
+    let folder = tempfile::TempDir::with_prefix(prefix).expect("a temporary folder");
+    let mut run = Run::new(folder.path(), has_short_terms, seed.is_multiple_of(2));
+    run.history.borrow_mut().is_traced = is_traced;
+    run.until("a bucket", |run| {
+        run.request(clients::make_bucket);
+        run.history.borrow().has_bucket
+    })?;
+
+    run.links.trouble = rand::random_range(0.0..0.03);
+    if has_short_terms {
+        run.go_on(STORM_MS / 2, Pace { write_ms: Some(1000), read_ms: 1000, fault_ms: 30_000 });
+        // The deletions that come next are then outlived by what they hide.
+        if rand::random() {
+            run.network.renew_all(&founding::key("gateway", 0), Window(1000));
+        }
+        run.crash_both();
+        run.go_on(STORM_MS / 3, Pace { write_ms: Some(2000), read_ms: 1000, fault_ms: 30_000 });
+        let terms_ms = Millis::from(SHORT_TERM_WINDOWS * WINDOW_SLOTS) * 2200;
+        run.go_on(terms_ms, Pace { write_ms: None, read_ms: 5000, fault_ms: 90_000 });
+    } else {
+        run.go_on(STORM_MS, Pace { write_ms: Some(400), read_ms: 300, fault_ms: 8000 });
+    }
+
+    run.links.trouble = 0.0;
+    for is_rebuilt in [false, true] {
+        run.crash_both();
+        if is_rebuilt {
+            run.machines.iter().for_each(|it| _ = fs::remove_dir_all(&it.folders.shared));
+        }
+        run.check(has_short_terms)?;
+    }
+    run.network.ledger.assert_invariants();
+    Ok(run.history.borrow().to_string())
+}
+
+impl Run {
+    fn new(folder: &Path, has_short_terms: bool, shares_a_catalogue: bool) -> Self {
+        let profile = Profile {
+            insecure: true,
+            seal: seal::Params::new(64 << 10, 1).expect("a power of two"),
+            sector_segments: 4,
+            max_pads: 16,
+            window_slots: WINDOW_SLOTS,
+            open_windows: 3,
+            // So that no small file's price is lost in rounding.
+            prices: Prices { segment_window: Credits(1000), ..Profile::rig().prices },
+            term_windows: if has_short_terms { SHORT_TERM_WINDOWS } else { 10_000 },
+            ..Profile::rig()
+        };
+        let tenants_file = folder.join("tenants.toml");
+        let enrol = |all: &mut Tenants| all.enrol(&fixtures::bucket().tenant, Credits(1 << 50));
+        Tenants::edit(&tenants_file, enrol).expect("a writable folder");
+        let machines = ["first", "second"].map(|name| {
+            let data = folder.join(name);
+            let shared = if shares_a_catalogue { folder.join("shared") } else { data.clone() };
+            let folders = Folders { data, shared, tenants_file: tenants_file.clone() };
+            Machine { folders, gateway: None, idle_until: 0 }
+        });
+        let (network, backup) = (Network::new(profile), folder.join("backup"));
+        Self { network, links: Links::default(), machines, history: Shared::default(), backup }
+    }
+
+    fn step(&mut self) {
+        host::advance(STEP_MS);
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            if host::now() < machine.idle_until {
+                continue;
+            }
+            let start = || Gateway::start(self.network.ledger.genesis(), &machine.folders);
+            let gateway = machine.gateway.get_or_insert_with(start);
+            gateway.step(STEP_MS);
+            self.links.collect(index, &gateway.outbox);
+            if gateway.has_ended() {
+                self.history.borrow_mut().note("gateways deposed or taken for dead", index);
+                machine.gateway = None;
+            }
+        }
+        self.network.step();
+        self.links.step(&mut self.network);
+    }
+
+    /// Sends a request to either gateway, even one that is paused or has lost its lease.
+    fn request<F: Future<Output = ()> + 'static>(
+        &self,
+        request: impl FnOnce(Arc<Store>, Shared) -> F,
+    ) {
+        if let Some(gateway) = &self.machines[rand::random_range(0..2)].gateway {
+            gateway.spawn(|store| request(store, self.history.clone()));
+        }
+    }
+
+    fn go_on(&mut self, duration: Millis, pace: Pace) {
+        let is_time = |every: Millis| rand::random_ratio(STEP_MS as u32, every as u32);
+        for _ in 0..duration / STEP_MS {
+            let key = rand::random_range(0..KEYS);
+            if pace.write_ms.is_some_and(is_time) {
+                match rand::random_ratio(3, 4) {
+                    true => self.request(|store, history| clients::put(store, history, key)),
+                    false => self.request(|store, history| clients::delete(store, history, key)),
+                }
+            }
+            if is_time(pace.read_ms) {
+                self.request(|store, history| clients::get(store, history, key));
+            }
+            if is_time(pace.fault_ms) {
+                self.inject_fault();
+            }
+            self.step();
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let (index, until) =
+            (rand::random_range(0..2), host::now() + rand::random_range(0..LONGEST_FAULT_MS));
+        let shared = self.machines[index].folders.shared.clone();
+        let what = match rand::random_range(0..8) {
+            0 | 1 => {
+                (self.machines[index].gateway, self.machines[index].idle_until) = (None, until);
+                "crashes"
+            }
+            2 => {
+                self.machines[index].idle_until = until;
+                "pauses"
+            }
+            3 => {
+                self.links.cut_until[index] = until;
+                "gateways cut off"
+            }
+            4 => {
+                self.network.halted_until = until;
+                "halts of the ledger"
+            }
+            5 => {
+                // No transaction is open between steps, so this is a snapshot.
+                copy_catalogue(&shared, &self.backup);
+                "backups"
+            }
+            kind => {
+                let users = self.machines.iter_mut().filter(|it| it.folders.shared == shared);
+                users.for_each(|machine| machine.gateway = None);
+                _ = fs::remove_dir_all(&shared);
+                if kind == 6 && self.backup.exists() {
+                    copy_catalogue(&self.backup, &shared);
+                    "old catalogues put back"
+                } else {
+                    "catalogues lost"
+                }
+            }
+        };
+        self.history.borrow_mut().note(what, (index, until));
+    }
+
+    fn crash_both(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.gateway = None);
+    }
+
+    /// Looks once a second.
+    fn until(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) -> Result<(), String> {
+        let deadline = host::now() + PATIENCE_MS;
+        while !has_come(self) {
+            if host::now() > deadline {
+                return Err(format!("Converges: with no fault, the gateways never gave {what}"));
+            }
+            (0..1000 / STEP_MS).for_each(|_| self.step());
+        }
+        Ok(())
+    }
+
+    /// Reads every key and the bill, and holds all that has happened to the promises.
+    fn check(&mut self, has_short_terms: bool) -> Result<(), String> {
+        let since = host::now() + 1;
+        self.history.borrow_mut().bill = None;
+        self.until("the last answers", |run| {
+            let is_unread = |&key: &usize| !run.history.borrow().has_read(key, since);
+            let unread = Vec::from_iter((0..KEYS).filter(is_unread));
+            for &key in &unread {
+                run.request(|store, history| clients::get(store, history, key));
+            }
+            let has_bill = run.history.borrow().bill.is_some();
+            if !has_bill {
+                run.request(clients::bill);
+            }
+            unread.is_empty() && has_bill
+        })?;
+        let history = self.history.borrow();
+        let bill = history.bill.expect("it was waited for");
+        // A renewal pays for half a term, and the first is due after three quarters of one.
+        let terms = self.network.ledger.time().window.0.div_ceil(SHORT_TERM_WINDOWS);
+        let renewals = KEYS as u64 * u64::from(2 * terms - 1) * bill.price.div_ceil(2);
+        history.check_reads().and(history.check_bill(bill, has_short_terms.then_some(renewals)))
+    }
+}
+
+fn copy_catalogue(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    fs::create_dir_all(to).expect("a writable folder");
+    for name in ["catalogue.sqlite", "catalogue.sqlite-wal"] {
+        _ = fs::copy(from.join(name), to.join(name));
+    }
+}

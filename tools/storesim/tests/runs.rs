@@ -1,0 +1,42 @@
+//! Some seeds of each kind, as the gate runs them.
+
+use std::process::Command;
+
+/// What the program prints. It fails if any run breaks a promise.
+fn run(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_storesim")).args(arguments).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn gateways_keep_their_promises_through_every_kind_of_fault() {
+    let reached = run(&["--runs=40"]);
+    for what in [
+        "crashes",
+        "pauses",
+        "cut off",
+        "halts",
+        "catalogues lost",
+        "old catalogues",
+        "deposed",
+        "writes acknowledged",
+        "writes refused",
+        "reads answered",
+    ] {
+        assert!(reached.contains(what), "no {what} in:\n{reached}");
+    }
+}
+
+#[test]
+fn files_and_their_deletions_outlast_two_terms() {
+    run(&["--terms", "--runs=6"]);
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for seed in ["--seed=1", "--seed=2"] {
+        assert_eq!(run(&[seed]), run(&[seed, "--trace"]));
+        assert_ne!(run(&[seed]), run(&["--seed=3"]));
+    }
+}
