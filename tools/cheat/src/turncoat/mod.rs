@@ -108,15 +108,29 @@ impl Turncoat {
         loop {
             let block = blocks.next().await?;
             let mut plot = lock(&plot);
+            let before = plot.ledger.clone();
             plot.ledger.apply(block.height, block.digest, &block.transactions);
+            plot.ledger.update_digest(&before);
             plot.sign_open_rounds(&blocks)?;
             plot.misjudge_inspections();
             plot.attest_falsely();
+            plot.keep_the_ledger_going();
         }
     }
 }
 
 impl Plot {
+    /// One that leaks works best with an honest verifier down. The others then need it to confirm
+    /// each state, or no beacon would be made for it to leak.
+    fn keep_the_ledger_going(&self) {
+        if self.turncoat.treachery == Treachery::Leaks {
+            let (height, rules) = (self.ledger.height(), self.ledger.rules_version());
+            let state = Attestation { height, rules, digest: self.ledger.digest() };
+            self.consensus.announce(state);
+            self.consensus.attest_in_blocks(state);
+        }
+    }
+
     fn attest_falsely(&self) {
         let peer = self.consensus.announcements().borrow().values().next().copied();
         if let (Treachery::FalseDigests, Some(peer)) = (self.turncoat.treachery, peer) {
