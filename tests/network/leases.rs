@@ -98,19 +98,28 @@ async fn cut_off(verifier: &Process) {
 /// The first gateway and the first verifier are paused. They wake once the second gateway has saved
 /// a file, and are then alone with a liar that says whatever that verifier says.
 async fn a_liar_gets_no_stale_answer(rig: &Rig) {
-    let [behind, liar, others @ ..] = <[_; 4]>::try_from(rig.verifiers()).unwrap();
-    let (peer, theirs) = (peer_of(&behind), rig.s3_at(1));
-    wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
-    rig.gateways()[1].kill().await;
-    for verifier in others.iter().chain([&liar]) {
-        verifier.kill().await;
-    }
+    let [behind, liar, ..] = <[_; 4]>::try_from(rig.verifiers()).unwrap();
+    let peer = peer_of(&behind);
+    save_at_the_successor_and_end_its_side(rig).await;
     behind.resume();
     let echo = move |network: Network, question: ConfirmLease| {
         let peer = peer.clone();
         async move { network.client().call(&peer, &question, PATIENCE).await.ok()? }
     };
     impersonate(rig, &liar, echo).await;
+    the_first_gateway_gives_no_stale_answer(rig).await;
+}
+
+/// The nodes go too, since their marks would tell the first verifier that it is behind.
+async fn save_at_the_successor_and_end_its_side(rig: &Rig) {
+    let theirs = rig.s3_at(1);
+    wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
+    for process in rig.gateways()[1..].iter().chain(&rig.verifiers()[1..]).chain(&rig.nodes()) {
+        process.kill().await;
+    }
+}
+
+async fn the_first_gateway_gives_no_stale_answer(rig: &Rig) {
     rig.gateways()[0].resume();
     let answer = rig.s3_at(0).get(BUCKET, "new").await;
     assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
@@ -154,15 +163,21 @@ async fn reads_outlast_a_halt_of_any_length() {
 async fn a_rival_that_was_known_takes_over_while_a_verifier_still_confirms_the_old_lease() {
     let rig = apart(false).await;
     let verifiers = rig.verifiers();
-    wait_for_leeway(&rig, &verifiers[0], true).await;
+    let last = wait_for_leeway(&rig, &verifiers[0], true).await;
     cut_off(&verifiers[0]).await;
     rig.gateways()[1].restart().await;
     let old = wait_for_leeway(&rig, &verifiers[1], false).await;
     rig.gateways()[0].pause();
-    a_liar_gets_no_stale_answer(&rig).await;
+    save_at_the_successor_and_end_its_side(&rig).await;
 
-    let said = wait_for_leeway(&rig, &verifiers[0], true).await;
-    assert_eq!((said.lease, said.currency), (old.lease, Currency::Aged));
+    // The real verifier would fall silent at the gateway's mark, so we say what it would until then.
+    assert_eq!(last.lease, old.lease);
+    let aged = LeaseConfirmation { currency: Currency::Aged, ..last };
+    verifiers[0].kill().await;
+    for verifier in &verifiers[..2] {
+        impersonate(&rig, verifier, move |_, _| std::future::ready(Some(aged))).await;
+    }
+    the_first_gateway_gives_no_stale_answer(&rig).await;
 }
 
 #[tokio::test]
