@@ -45,7 +45,9 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
         installed.join().expect("it does not panic")
     })?;
     let mut nextest = Command::new(env!("CARGO"));
-    nextest.args(run_tests).args(names);
+    // As many as `.config/pin-cores` has seats.
+    let threads = (thread::available_parallelism()?.get() * 3 / 4).max(1);
+    nextest.args(run_tests).arg(format!("--test-threads={threads}")).args(names);
     let fuse = fs::File::options().write(true).open("/dev/fuse");
     if fuse.is_err() {
         nextest.args(["--", "--skip", "s3fs_"]);
