@@ -46,9 +46,10 @@ The standard run, on 32 cores of Zen 3, with every run that we made:
 | b1aef5fb | 167, 354, 0 | refused, refused, 0.40 | 2.2, 2.1, 2.6 | 18.5, 19.1, 18.1 |
 | A: the forecast, a larger ration, and seals always at normal priority. These alternated with the row above | 0, 0, 0 | 0.42, 0.38, 0.44 | 0.37, 0.54, 0.48 | 17.6, 17.3, 17.6 |
 | B: A, but seals give way while they have slack, and readers only below 1.5. **The host was starved:** its CPUs waited 374 and 185 s, against under 7 s in all other runs | 395, 0 | refused, 0.53 | 0.34, 0.40 | 21.6, 21.8 |
-| **C: B, with the ration of a quarter of a window** | 0 | 0.22 | 0.10 | 17.3 |
+| C: B, with the ration of a quarter of a window, as a trial | 0 | 0.22 | 0.10 | 17.3 |
+| **C, as it is now** | 0, 58, 0 | 0.26, 1.46, 0.46 | 0.13, 0.14, 0.15 | 16.9, 17.7, 17.5 |
 
-B's host hides how the gain from A to C divides between the priority and the ration.
+B's host hides how the gain from A to C divides between the priority and the ration. We chose C on its one trial, and the three later runs show that it was a lucky one for receipts.
 
 ## What we removed again, and got wrong
 
@@ -60,6 +61,9 @@ B's host hides how the gain from A to C divides between the priority and the rat
 
 ## What is left
 
+- **Reads meet their target, and receipts do not always.** The likely cause is the ration's [thin margin](seal-ration.md#the-result) on such a processor, since A never refused and needed a third as many sectors.
+  The next thing to try is B on a quiet host, or a ration between the two.
+- `eclipses` held in all six runs with B or C, at load averages of 50 to 590. That is too few to call the bug fixed.
 - A node whose cores are taken away after it has signed can still be late. Design A failed one verdict of 556 in one of four runs of `eclipses`, at a load average near 400.
 - A node with part of a core cannot tell whether a slowdown comes on top of its neighbours' sealing or in place of it. The simulation shows late seals there if the machine gets many times slower, so that test uses whole cores.
 - Nothing here was timed with AVX-512.
