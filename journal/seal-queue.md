@@ -57,6 +57,7 @@ B's host hides how the gain from A to C divides between the priority and the rat
 - **A larger ration** let a processor without AVX-512 owe one and a half full batches, up to half a window. In the simulation an overloaded node then used 75 to 100% of its cores' rate, where it now uses 46 to 94%.
   But it halves the slowdown that a node survives, and a node that has used it is always near its least slack: in B, about 700 reads ran at the lowest priority, and in C none.
   With AVX-512 the quarter already gives 100%. It is in the history, for whoever needs full lanes on `rig` without AVX-512.
+- **One sample could stop all uploads.** We had lowered the limit for a lone seal from three eighths of a window to a quarter, and let one sample decide. Nodes that shared a crowded core then refused everything. Both are as they were.
 - When the simulation first failed with low priority, we blamed a limit on paused batches. A trace showed that the forecast had miscounted a batch that tails share with repairs.
 
 ## What is left

@@ -43,11 +43,14 @@ pub(super) struct Pace {
     memory: Duration,
     cpu_s_per_lone_step: RecentRatio,
     wall_per_cpu: RecentRatio,
+    /// The slowdown before the latest sample.
+    earlier_slowdown: f64,
 }
 
 impl Pace {
     pub(super) fn new(memory: Duration) -> Self {
-        Self { memory, cpu_s_per_lone_step: <_>::default(), wall_per_cpu: <_>::default() }
+        let (cpu_s_per_lone_step, wall_per_cpu) = <_>::default();
+        Self { memory, cpu_s_per_lone_step, wall_per_cpu, earlier_slowdown: 1.0 }
     }
 
     /// Takes in a sample, each step of which cost as much as `cost` steps of a lone seal.
@@ -55,6 +58,7 @@ impl Pace {
         let cpu_s = sample.cpu.as_secs_f64();
         self.cpu_s_per_lone_step.add(cpu_s, cost * sample.steps as f64, self.memory, now);
         if let Some(wall) = sample.wall {
+            self.earlier_slowdown = self.slowdown();
             self.wall_per_cpu.add(wall.as_secs_f64(), cpu_s, self.memory, now);
         }
     }
@@ -67,6 +71,11 @@ impl Pace {
     /// Whether [`Self::slowdown`] rests on a recent sample.
     pub(super) fn is_fresh(&self, now: Instant) -> bool {
         self.wall_per_cpu.updated.is_some_and(|then| now < then + self.memory)
+    }
+
+    /// The slowdown that does not rest on the latest sample alone.
+    pub(super) fn lasting_slowdown(&self) -> f64 {
+        self.slowdown().min(self.earlier_slowdown)
     }
 
     /// How many times longer a seal has lately taken than with a core to itself.

@@ -31,6 +31,8 @@ const DANGEROUS_SLACK: f64 = 1.25;
 /// A thread at low priority learns that it is starved only when it runs again, which can take most
 /// of a second. So no batch gives way when its deadline is this near, however quick it should be.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(3);
+/// A segment that fills for half a window, and then waits for an append, leaves this many quarters.
+const LONE_SEAL_QUARTERS: f64 = 1.5;
 /// No segment waits for others for longer than this many lone seals would take.
 const LONGEST_WAIT_SEALS: f64 = 10.0;
 /// The pace is an average over about this many slots.
@@ -469,8 +471,12 @@ impl<T> Queue<T> {
     fn fitting(&self, seal: &seal::Params, time: Duration, ahead_s: &[f64], most: usize) -> usize {
         let Machine { cores, cost, .. } = self.machine;
         let slowdown = self.pace.slowdown();
-        let is_quick_enough =
-            |lone_s: &f64| lone_s * slowdown <= (self.window / RATION_PARTS).as_secs_f64();
+        // An idle node's sample is a small part of a seal, so one bad one must not stop all uploads.
+        let quarter_s = (self.window / RATION_PARTS).as_secs_f64();
+        let is_quick_enough = |lone_s: &f64| {
+            *lone_s <= quarter_s
+                && lone_s * self.pace.lasting_slowdown() <= quarter_s * LONE_SEAL_QUARTERS
+        };
         let Some(lone_s) = self.pace.lone_cpu_s(seal).filter(is_quick_enough) else { return 0 };
         // Each thread must finish in time, and together they have only the node's cores.
         let mut cores_s = time.as_secs_f64() * cores.get() - ahead_s.iter().sum::<f64>();

@@ -59,7 +59,7 @@ impl Bench {
     /// Measures the machine, long enough after the last time for that to be forgotten.
     fn slowed(&mut self, slowdown: f64) -> &mut Self {
         self.queue.pace = Pace::new(SECOND);
-        self.queue.record(probe(slowdown), self.now);
+        (0..2).for_each(|_| self.queue.record(probe(slowdown), self.now));
         self
     }
 
@@ -279,7 +279,17 @@ fn the_ration_counts_whole_batches_and_leaves_a_quarter_for_repairs() {
 #[test]
 fn a_node_that_has_become_busy_takes_only_what_it_can_seal_at_its_present_speed() {
     let mut bench = Bench::with(1.0, []);
-    assert_eq!([1.0, 1.5, 2.0, 3.0, 4.0].map(|it| bench.slowed(it).ration()), [24, 16, 8, 1, 0]);
+    assert_eq!([1.0, 1.5, 2.0, 4.0, 6.0].map(|it| bench.slowed(it).ration()), [24, 16, 8, 1, 0]);
+}
+
+#[test]
+fn one_slow_sample_at_the_start_does_not_stop_all_uploads() {
+    let (mut queue, now) = (Queue::<()>::new(machine(1.0), &Profile::rig()), Instant::now());
+    let ration_after = |slowdown| {
+        queue.record(probe(slowdown), now);
+        queue.ration(&SEAL, 200)
+    };
+    assert_eq!([9.0, 9.0].map(ration_after), [1, 0]);
 }
 
 #[test]
@@ -290,7 +300,7 @@ fn the_ration_returns_soon_after_a_pause_of_the_whole_node() {
         bench.queue.record(probe(slowdown), now);
         bench.ration()
     };
-    assert_eq!([(20, 120.0), (24, 1.0), (28, 1.0), (32, 1.0)].map(ration_after), [0, 0, 1, 16]);
+    assert_eq!([(20, 120.0), (24, 1.0), (28, 1.0), (32, 1.0)].map(ration_after), [1, 0, 1, 16]);
 }
 
 #[test]
