@@ -27,7 +27,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md) ·
 [checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
 
-**Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
+**Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [the seal queue](seal-queue.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md), and [of the gateways](gateway-simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
@@ -38,6 +38,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open, at least in part:
 
+- [A rollback of the verifiers by a moment goes unnoticed](no-rollback.md#limits)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)

@@ -180,3 +180,20 @@ async fn one_verifier_that_is_rolled_back_rejoins_the_others_even_with_no_node_i
     wait_until_it_answers(&rig, &verifiers[0]).await;
     assert!(verifiers[0].metric("verifier_confirmed_height").await >= height);
 }
+
+/// An open bug: verifiers that are put back to just before a receipt are contradicted by no mark, and
+/// the write is lost. See `journal/no-rollback.md`.
+#[tokio::test]
+#[should_panic(expected = "no witness could show a rollback")]
+async fn a_write_is_witnessed_before_it_is_acknowledged() {
+    let rig = three_nodes().start().await;
+    let key = rig.network().genesis().key;
+    for number in 0..50 {
+        let before = rig.verifiers()[0].metric("verifier_height").await as u64;
+        rig.save(&number.to_string(), &random_bytes(1000)).await;
+        let witnesses = rig.nodes().into_iter().chain(rig.gateways());
+        let marks = witnesses.filter_map(|it| LogWitness::open(&it.data_dir, &key).held());
+        let witnessed = marks.map(|mark| mark.statement.height).max();
+        assert!(witnessed > Some(before), "no witness could show a rollback to block {before}");
+    }
+}
