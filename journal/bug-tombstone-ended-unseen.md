@@ -14,4 +14,23 @@
 
 The doubt is written to the same file before anything is read, so a crash or a second rebuild keeps it. A doubted file is not renewed, so its paid time goes on marking it.
 
-**What remains.** A bucket's deletion, its settings and a file's tags can be outlived in the same way, and have no paid time to judge them by, so a closed bucket can reopen. Three tests in `endings` are expected to fail, from `a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended` on. The same rule would have to doubt every bucket and every file's tags that are over a term old, whenever the usage file is missing. That needs a way for a tenant to confirm them, which is not built. A narrower rule is possible, since these entries are saved again anyway: if each new copy said when it was saved, only those with no copy from the last term would be in doubt. And if a catalogue and its usage file are put back together, from over a term ago, and every later sector has ended, that looks exactly like a gateway that was down.
+## Buckets, settings and tags
+
+A bucket's deletion, its settings and a file's tags could be outlived in the same way, so a closed bucket could reopen. Three tests in `endings` showed it, from `a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended` on. These entries have no paid time to judge them by.
+
+| option | why not, or why |
+|---|---|
+| Mark the entries whose last copy is over a term old | A marked entry could not be saved again, or the next rebuild would take it for recent. It would end, and what the tenant had set would be gone |
+| Doubt the serials from over a term ago | A serial counts from when its gateway took the key, so it is no measure of age |
+| **Doubt every serial from before the rebuild** | Chosen. It is one number. An entry that is saved again keeps its serial, so the jobs that refresh entries need not know of the doubt, and a tenant's new write lifts it |
+
+The number is in both the usage file and the catalogue, and each restores it to the other. Doubted settings are treated as the defaults, which grant nothing and stop no renewal. A change starts from those defaults, since one entry holds all the settings, and a new CORS rule would otherwise confirm an old policy.
+
+The tombstones' date could not be the trigger, since it leaves out settings and tags, which may end sooner. They have a date of their own, so that a late refresh of tags casts no doubt on files. That date also counts the renewal of their sectors while nothing can be saved.
+
+## What remains
+
+- Such a rebuild doubts even settings and tags that were changed the day before. A narrower rule is possible: if each new copy said when it was saved, only those with no copy from the last term would be in doubt.
+- Settings or tags that have ended, with nothing older under them, leave the defaults or no tags, and no error. To doubt those would refuse every plain copy of an older file.
+- A doubted bucket still takes writes, lists its versions and is on the lab's page.
+- If a catalogue and its usage file are put back together, from over a term ago, and every later sector has ended, that looks exactly like a gateway that was down.

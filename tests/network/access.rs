@@ -21,7 +21,7 @@ use crate::gateways::{lose_the_catalogue, s3api_at, wait_for_both};
 use crate::s3::{boto, config, python};
 
 /// The status of an unsigned GET, or `None` if the gateway is not listening.
-async fn status(rig: &Rig, gateway: usize, path: &str) -> Option<u16> {
+pub(crate) async fn status(rig: &Rig, gateway: usize, path: &str) -> Option<u16> {
     let endpoint = rig.s3_endpoint(gateway);
     let mut stream = TcpStream::connect(endpoint.strip_prefix("http://").unwrap()).await.ok()?;
     stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await.ok()?;

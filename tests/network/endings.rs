@@ -10,6 +10,7 @@ use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
 };
 
+use crate::access::status;
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
 use crate::keeping::move_to_new_nodes;
@@ -255,26 +256,44 @@ async fn rebuild_after_outliving(first: &[&[&str]], then: &[&str]) -> Rig {
     rig
 }
 
-/// An open bug, as are the next two. See `journal/bug-tombstone-ended-unseen.md`.
 #[tokio::test]
-#[should_panic(expected = "a closed bucket is open again")]
 async fn a_rebuild_does_not_reopen_a_bucket_whose_closing_has_ended() {
     let acl = |acl| ["s3api", "put-bucket-acl", "--bucket", BUCKET, acl];
     let rig = rebuild_after_outliving(&[&acl("--acl=public-read")], &acl("--acl=private")).await;
-    let shown = rig.aws(["s3api", "get-bucket-acl", "--bucket", BUCKET]).await;
-    assert!(!shown.stdout.contains("AllUsers"), "a closed bucket is open again");
+    let show = async || rig.aws(["s3api", "get-bucket-acl", "--bucket", BUCKET]).await;
+    let is_closed = async || {
+        assert_eq!(status(&rig, 0, "/lab/new").await, Some(403), "a closed bucket is open again");
+        show().await.fails_with("cannot be sure of this bucket's settings");
+    };
+    rig.save("new", &random_bytes(1000)).await;
+    is_closed().await;
+    // The gateway saves the old settings again and vouches for later changes. Neither lifts the doubt.
+    rig.wait_for_windows(1).await;
+    lose_the_catalogue(&rig).await;
+    is_closed().await;
+
+    rig.aws(acl("--acl=public-read")).await.ok();
+    assert!(show().await.ok().contains("AllUsers"));
+    assert_eq!(status(&rig, 0, "/lab/new").await, Some(200));
 }
 
 #[tokio::test]
-#[should_panic(expected = "a deleted bucket is back")]
 async fn nor_does_it_show_a_bucket_whose_deletion_has_ended() {
     let rig =
         rebuild_after_outliving(&[&["s3", "mb", "s3://old"]], &["s3", "rb", "s3://old"]).await;
-    assert!(rig.s3().list("old", "").await.is_err(), "a deleted bucket is back");
+    let (s3, unavailable) = (rig.s3(), (503, "ServiceUnavailable"));
+    let (listed, buckets) = tokio::join!(s3.list("old", ""), s3.buckets());
+    assert!(listed.is_err(), "a deleted bucket is back");
+    assert_refused(listed, unavailable);
+    assert_refused(buckets, unavailable);
+
+    rig.aws(["s3", "mb", "s3://old"]).await.ok();
+    assert!(s3.list("old", "").await.unwrap().is_empty());
+    rig.save("new", &random_bytes(1000)).await;
+    assert_eq!(s3.buckets().await.unwrap(), [BUCKET, "old"]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "old tags are back")]
 async fn nor_tags_whose_replacement_has_ended() {
     let file = |call, last| ["s3api", call, "--bucket", BUCKET, "--key=file", last];
     let [raw, reduced] = [
@@ -288,6 +307,10 @@ async fn nor_tags_whose_replacement_has_ended() {
     let version = format!("--version-id={}", id.trim());
     let shown = rig.aws(file("get-object-tagging", &version)).await;
     assert!(!shown.stdout.contains("raw"), "old tags are back");
+    shown.fails_with("cannot be sure of this file's tags");
+
+    rig.aws(raw.iter().chain([&&*version])).await.ok();
+    assert!(rig.aws(file("get-object-tagging", &version)).await.ok().contains("raw"));
 }
 
 /// Saves a version a second time under the gateway's key, behind its catalogue's back.
@@ -345,7 +368,8 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
 async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     // The schema of b1aef5fb, whose last tables were made after the catalogue had rows.
     let mut sql = "DELETE FROM copies; PRAGMA user_version = 24;".to_owned();
-    for column in "history unchecked_from settled_through was_current bookmark_history".split(' ') {
+    sql += "ALTER TABLE head RENAME doubted_below TO history;";
+    for column in "unchecked_from settled_through was_current bookmark_history".split(' ') {
         sql += &format!("ALTER TABLE head ADD {column} INTEGER NOT NULL DEFAULT 0;");
     }
     for table in "lost_entries undone_entries refusals past_bookmarks inherited_sectors".split(' ')

@@ -7,6 +7,7 @@
 //! what a rebuild does not find of them is given back.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use metadata::Metadata;
 use metadata::names::Serial;
@@ -14,7 +15,7 @@ use protocol::{Credits, Window};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, gaps, serials};
+use super::{Catalogue, Result, burials, gaps, serials};
 
 /// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,11 +44,24 @@ pub struct Statement {
     /// See [`Catalogue::doubt_files_paid_before`].
     #[serde(default)]
     pub doubted_before: Window,
+    /// Until this window the network is sure to have each bucket's deletion, and the newest of all
+    /// settings and tags.
+    #[serde(default)]
+    pub changes_last_until: Window,
+    /// See [`Catalogue::doubt_entries_below`].
+    #[serde(default)]
+    pub doubted_below: Serial,
 }
 
 impl Catalogue {
     pub async fn usage(&self, tenant: String) -> Result<Usage> {
         self.db.read(move |db| usage(db, &tenant)).await
+    }
+
+    /// For when the sectors of all buckets' entries, settings and tags have been renewed until this
+    /// window, since they could not be saved again. The next statement says so.
+    pub fn note_changes_kept(&self, until: Window) {
+        self.changes_kept_until.fetch_max(until.0, Ordering::Relaxed);
     }
 
     /// Returns `None` if nothing has changed since the `last` statement, or if the catalogue has a
@@ -58,6 +72,8 @@ impl Catalogue {
         last: Statement,
         next_end: Window,
     ) -> Result<Option<Statement>> {
+        let kept_until = Window(self.changes_kept_until.load(Ordering::Relaxed));
+        let doubted_below = self.doubted_below.get().max(last.doubted_below);
         let write = move |db: Db| {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
             let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
@@ -65,23 +81,28 @@ impl Catalogue {
             let sql = "SELECT ends FROM burials ORDER BY ends LIMIT 1";
             let first_end = first(db, sql, (), |row| row.get(0))?.unwrap_or(next_end);
             let tombstones_last_until = first_end.min(next_end).max(last.tombstones_last_until);
-            let is_same =
-                tenants == last.tenants && tombstones_last_until == last.tombstones_last_until;
-            if is_same || gaps::any(db)? {
+            let first_end = burials::first_end_of_changes(db)?.unwrap_or(next_end).max(kept_until);
+            let changes_last_until = first_end.min(next_end).max(last.changes_last_until);
+            let mut statement = Statement {
+                tenants,
+                tombstones_last_until,
+                changes_last_until,
+                doubted_below,
+                ..last.clone()
+            };
+            if statement == last || gaps::any(db)? {
                 return Ok(None);
             }
-            let in_flight =
+            statement.in_flight =
                 all(db, "SELECT version FROM intents", (), |row| row.get(0).map(Serial))?;
             // A later serial could cover writes of a gateway that has taken the key unbeknown to us.
             let sql =
                 "SELECT coalesce((SELECT max(version) FROM claims), 1), billed_through FROM head";
             let through = first(db, sql, (), |row| Ok(row.get::<i64>(0)?.max(row.get(1)?)))?;
             let sql = "SELECT tenant, period, charged FROM renewal_charges ORDER BY tenant, period";
-            let renewals =
+            statement.renewals =
                 all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
-            let through = Serial(through.unwrap_or(0));
-            let statement =
-                Statement { through, in_flight, tenants, renewals, tombstones_last_until, ..last };
+            statement.through = Serial(through.unwrap_or(0));
             mark_billed(db, &statement)?;
             Ok(Some(statement))
         };

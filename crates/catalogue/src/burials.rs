@@ -3,7 +3,7 @@
 use metadata::names::{Bucket, Name, Serial};
 use protocol::Window;
 
-use super::sql::{Db, all, run};
+use super::sql::{Db, all, first, run};
 use super::versions::{self, Key};
 use super::{Catalogue, Result, Term, buckets};
 
@@ -92,6 +92,21 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// The first end of any entry that deleted a bucket, or that may have replaced settings or tags.
+pub(crate) fn first_end_of_changes(db: Db) -> Result<Option<Window>> {
+    let mut ends = Vec::new();
+    for (kind, only) in [
+        (NeededEntry::Bucket, "AND deleted = 1"),
+        (NeededEntry::Settings, ""),
+        (NeededEntry::Tags, ""),
+    ] {
+        let sql =
+            format!("SELECT ends FROM {} {only} ORDER BY ends LIMIT 1", kind.column_and_rows().1);
+        ends.extend(first(db, &sql, (), |row| row.get::<Window>(0))?);
+    }
+    Ok(ends.into_iter().min())
 }
 
 pub(crate) fn note(db: Db, (bucket, key): Key, newest: Serial, ends: Window) -> Result<()> {

@@ -1,17 +1,74 @@
-//! Files that a rebuild found, and that a tombstone which has since ended may have hidden.
+//! What a rebuild found, and a later entry which has since ended may have hidden or replaced.
 //!
 //! A tombstone lasts a term, and a hidden file is not renewed, so its paid time is over by then. But
 //! anyone can keep its sectors for longer. If no gateway is known to have refreshed the tombstones,
 //! a rebuild cannot tell such a file from a live one, so it is neither served by name nor renewed.
 //! Its row in `dues` is then in no bucket, and lapsed. Any new version of its key removes that row.
+//!
+//! Buckets, settings and tags have no paid time. So if no gateway is known to have refreshed the
+//! changes to them, all from before the rebuild are doubted, by their serials. An entry that is saved
+//! again keeps its serial, so only a tenant's new write lifts the doubt.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use metadata::names::Serial;
+use metadata::settings::Settings;
 use protocol::Window;
 
-use super::sql::{Db, all, exists, run};
-use super::{Catalogue, Result};
+use super::sql::{Db, all, exists, first, run};
+use super::{Catalogue, Result, SettingsEntry, Version, schema, serials};
+
+/// Saves a query for each request. The serial rises only while no gateway is level.
+#[derive(Clone, Default)]
+pub(crate) struct DoubtedBelow(Arc<AtomicI64>);
 
 impl Catalogue {
+    /// A serial above all that a rebuild can find, once [`Catalogue::number_from`] has been called.
+    pub async fn serial_above_earlier_writes(&self) -> Result<Serial> {
+        self.db.write(serials::next_above_unknown).await
+    }
+
+    /// Doubts for good the buckets, settings and tags from before this serial.
+    pub async fn doubt_entries_below(&self, serial: Serial) -> Result<()> {
+        let cache = self.doubted_below.clone();
+        let write = move |db: Db| {
+            run(db, "UPDATE head SET doubted_below = ?1 WHERE doubted_below < ?1", (serial.0,))?;
+            cache.refresh(db)
+        };
+        self.db.write(write).await
+    }
+
+    /// A bucket with no settings is as one whose settings have ended, so it needs no doubt.
+    pub fn doubts_settings(&self, entry: &SettingsEntry) -> bool {
+        entry.version < self.doubted_below.get()
+            && entry.clone().into_settings() != Settings::default()
+    }
+
+    /// Likewise for a file with no tags.
+    pub fn doubts_tags(&self, version: &Version) -> bool {
+        version.tagged_by < self.doubted_below.get()
+            && version.file().is_some_and(|file| !file.tags.is_empty())
+    }
+
+    /// Those of a tenant's buckets, or just the one that is named, that may have been deleted. One
+    /// that lists a certain file was not, and one that has been written to since is confirmed.
+    pub async fn doubted_buckets(&self, tenant: &str, name: Option<&str>) -> Result<Vec<String>> {
+        let below = self.doubted_below.get();
+        if below == Serial::default() {
+            return Ok(Vec::new());
+        }
+        let is = if name.is_some() { "=" } else { ">" };
+        let sql = format!(
+            "SELECT name FROM live_buckets AS b WHERE tenant = ?1 AND name {is} ?2 AND version < ?3
+             AND NOT EXISTS (SELECT 1 FROM due_totals WHERE bucket = b.id)
+             AND NOT EXISTS (SELECT 1 FROM versions WHERE bucket = b.id AND -age >= ?3)
+             ORDER BY name"
+        );
+        let (tenant, name) = (tenant.to_owned(), name.unwrap_or_default().to_owned());
+        self.db.read(move |db| all(db, &sql, (&tenant, &name, below.0), |row| row.get(0))).await
+    }
+
     /// The first of these versions that is in doubt.
     pub async fn first_in_doubt(&self, versions: Vec<Serial>) -> Result<Option<Serial>> {
         let read = move |db: Db| {
@@ -27,6 +84,24 @@ impl Catalogue {
         };
         self.db.read(read).await
     }
+}
+
+impl DoubtedBelow {
+    pub(crate) fn get(&self) -> Serial {
+        Serial(self.0.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn refresh(&self, db: Db) -> Result<()> {
+        if db.schema_version()? == schema::VERSION {
+            self.0.store(below(db)?.0, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn below(db: Db) -> Result<Serial> {
+    let serial = first(db, "SELECT doubted_below FROM head", (), |row| row.get(0))?;
+    Ok(Serial(serial.unwrap_or_default()))
 }
 
 pub(crate) fn mark(db: Db, paid_before: Window) -> Result<()> {

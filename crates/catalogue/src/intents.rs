@@ -15,7 +15,7 @@ use protocol::{Checksum, Claim, Credits, SectorId};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{
-    Catalogue, CatalogueError, Result, RunId, advances, buckets, gaps, runs, serials, tags,
+    Catalogue, CatalogueError, Result, RunId, advances, buckets, doubts, gaps, runs, serials, tags,
     uploads, versions,
 };
 
@@ -361,7 +361,7 @@ impl Basis {
         }
         let Some(carried) = &self.tags else { return Ok(true) };
         let now = versions::tagged_claim(db, self.version)?;
-        let file = now.as_ref().and_then(|(_, metadata)| metadata.kind.file());
+        let file = now.as_ref().and_then(|(_, metadata, _)| metadata.kind.file());
         Ok(file.is_some_and(|file| file.tags == *carried)
             && retagging(db, name, self.version)?.is_none())
     }
@@ -421,7 +421,7 @@ impl Intent {
         let Some(newest) = newest else { return Ok(None) };
         // Any other write that has been answered makes a new version when it is sent again.
         let is_idempotent = match self.retags {
-            Some(_) => !gaps::any(db)?,
+            Some(_) => !gaps::any(db)? && newest >= doubts::below(db)?,
             None => matches!(self.condition, Some(Condition::AbsentOrSame)),
         };
         // A file whose tags have changed is no longer what this write would make.

@@ -60,6 +60,7 @@ pub use self::bookmark::{Bookmark, Progress};
 pub use self::burials::{NeededEntry, Tombstone};
 use self::database::Database;
 pub use self::database::Site;
+use self::doubts::DoubtedBelow;
 pub use self::dues::Due;
 use self::gaps::IncompleteCache;
 pub use self::gaps::{Gap, Incomplete};
@@ -79,6 +80,9 @@ pub struct Catalogue {
     doubting: AtomicBool,
     /// See [`Catalogue::doubt_files_paid_before`].
     doubted_before: AtomicU32,
+    doubted_below: DoubtedBelow,
+    /// See [`Catalogue::note_changes_kept`].
+    changes_kept_until: AtomicU32,
     incomplete: IncompleteCache,
     known_buckets: Mutex<HashSet<Bucket>>,
     /// The least serial that this gateway has newly recorded since the rescue last asked.
@@ -107,15 +111,17 @@ type Result<T> = std::result::Result<T, CatalogueError>;
 impl Catalogue {
     pub async fn open(site: Site) -> Result<Self> {
         let db = Database::open(site).await?;
-        let incomplete = IncompleteCache::default();
-        let cache = incomplete.clone();
-        db.read(move |db| cache.refresh(db)).await?;
+        let (incomplete, doubted_below) = (IncompleteCache::default(), DoubtedBelow::default());
+        let caches = (incomplete.clone(), doubted_below.clone());
+        db.read(move |db| caches.0.refresh(db).and(caches.1.refresh(db))).await?;
         let (doubting, doubted_before, known_buckets, oldest_news, witness, schedule) =
             Default::default();
         Ok(Self {
             db,
             doubting,
             doubted_before,
+            doubted_below,
+            changes_kept_until: AtomicU32::default(),
             incomplete,
             known_buckets,
             oldest_news,

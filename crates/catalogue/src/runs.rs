@@ -128,11 +128,12 @@ impl Catalogue {
 
     /// Takes the word of a run, ours or another, that the catalogue is level with the network.
     pub async fn become_level(&self, ours: RunId, witness: RunId) -> Result<()> {
-        let incomplete = self.incomplete.clone();
+        let (incomplete, doubted_below) = (self.incomplete.clone(), self.doubted_below.clone());
         let write = move |db: Db| {
             [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
             serials::raise_above_recorded(db)?;
             incomplete.refresh(db)?;
+            doubted_below.refresh(db)?;
             // No later run may answer on a confirmation of the lease that has been left behind.
             run(db, "UPDATE head SET old_lease = lease", ())?;
             run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))

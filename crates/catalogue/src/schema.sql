@@ -14,7 +14,9 @@ CREATE TABLE head (
     -- The sector at which the search for certificates that have ended goes on.
     sweep_from INTEGER NOT NULL DEFAULT 0,
     -- The gateways use no leeway that the ledger granted before this tick.
-    leeway_floor INTEGER NOT NULL DEFAULT 0
+    leeway_floor INTEGER NOT NULL DEFAULT 0,
+    -- Buckets, settings and tags from before this serial are in doubt: see doubts.rs.
+    doubted_below INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 

@@ -8,6 +8,7 @@ ALTER TABLE head DROP COLUMN unchecked_from;
 ALTER TABLE head DROP COLUMN settled_through;
 ALTER TABLE head DROP COLUMN was_current;
 ALTER TABLE head DROP COLUMN bookmark_history;
+ALTER TABLE head ADD COLUMN doubted_below INTEGER NOT NULL DEFAULT 0;
 
 DROP TABLE lost_entries;
 DROP TABLE undone_entries;

@@ -26,6 +26,8 @@ pub struct Version {
     /// A file's tags are those that it has now, which may not be those in its claim.
     pub metadata: Metadata,
     pub claim: Claim,
+    /// The entry that gave it those tags, which may be its own.
+    pub tagged_by: Serial,
     /// See [`Term`].
     pub ends: Window,
 }
@@ -174,7 +176,8 @@ pub(crate) fn term(row: &Row) -> Result<Term> {
 
 /// `None` if it has just been forgotten, at the end of its term.
 pub(crate) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Version>> {
-    Ok(tagged_claim(db, id)?.map(|(claim, metadata)| Version { id, metadata, claim, ends }))
+    let found = tagged_claim(db, id)?;
+    Ok(found.map(|(claim, metadata, tagged_by)| Version { id, metadata, claim, tagged_by, ends }))
 }
 
 pub(crate) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {
@@ -185,17 +188,17 @@ pub(crate) fn sectors(claim: &Claim) -> BTreeSet<SectorId> {
     claim.certificates().into_iter().map(|id| id.sector).collect()
 }
 
-/// A version's claim, and its metadata with the tags that it has now.
-pub(crate) fn tagged_claim(db: Db, id: Serial) -> Result<Option<(Claim, Metadata)>> {
+/// A version's claim, its metadata with the tags that it has now, and the entry that gave those.
+pub(crate) fn tagged_claim(db: Db, id: Serial) -> Result<Option<(Claim, Metadata, Serial)>> {
     let mut claims = all(db, CLAIM_AND_TAGS, (id.0,), |row| row.decode::<Claim>(0))?;
     let own = claims.iter().position(|claim| claim.entry.label.version == id.0.cast_unsigned());
     let Some(claim) = own.map(|index| claims.swap_remove(index)) else { return Ok(None) };
-    let mut metadata = Metadata::of(&claim.entry.label)?;
+    let (mut metadata, mut tagged_by) = (Metadata::of(&claim.entry.label)?, id);
     if let (Kind::File(file), Some(newer)) = (&mut metadata.kind, claims.pop()) {
         let Kind::Tags { tags, .. } = Metadata::of(&newer.entry.label)?.kind else {
             return Err(CatalogueError::new("a tag entry has no tags"));
         };
-        file.tags = tags;
+        (file.tags, tagged_by) = (tags, Serial(newer.entry.label.version.cast_signed()));
     }
-    Ok(Some((claim, metadata)))
+    Ok(Some((claim, metadata, tagged_by)))
 }

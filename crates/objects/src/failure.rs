@@ -70,6 +70,22 @@ pub enum Failure {
          {version}, or delete it"
     )]
     MayBeHidden { key: String, version: Serial },
+    #[error(
+        "the gateway cannot be sure that the bucket {0:?} was not deleted, because a deletion may \
+         have ended before it rebuilt its catalogue. Make the bucket again, or delete it"
+    )]
+    BucketInDoubt(String),
+    #[error(
+        "the gateway cannot be sure of this bucket's settings, because later ones may have ended \
+         before it rebuilt its catalogue. The bucket is private and renewed, with no CORS rules or \
+         tags. Set its ACL to confirm that, and then set again whatever else it should have"
+    )]
+    SettingsInDoubt,
+    #[error(
+        "the gateway cannot be sure of this file's tags, because later ones may have ended before \
+         it rebuilt its catalogue. Set or delete them, or have a copy replace them"
+    )]
+    TagsInDoubt,
     /// The message is for the tenant.
     #[error("{0}")]
     Network(String),

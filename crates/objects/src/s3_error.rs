@@ -30,9 +30,12 @@ impl From<Failure> for S3Error {
                 error.set_status_code(StatusCode::SERVICE_UNAVAILABLE);
                 return error;
             }
-            Failure::Incomplete | Failure::MayBeHidden { .. } | Failure::Network(_) => {
-                S3ErrorCode::ServiceUnavailable
-            }
+            Failure::Incomplete
+            | Failure::MayBeHidden { .. }
+            | Failure::BucketInDoubt(_)
+            | Failure::SettingsInDoubt
+            | Failure::TagsInDoubt
+            | Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
             Failure::Gateway(problem) => {
                 tracing::error!(problem, "refused a request");
                 let message = "the gateway has a fault, which is in its log";

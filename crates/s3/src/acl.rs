@@ -67,7 +67,7 @@ impl Api {
         };
         let owner = list::owner(&bucket.tenant).and_then(|owner| owner.id);
         let mut grants = vec![grant(Type::CANONICAL_USER, owner, None, Permission::FULL_CONTROL)];
-        if self.store.reads.settings(bucket).await?.public_acl {
+        if self.store.reads.settings_to_show(bucket).await?.public_acl {
             grants.insert(0, grant(Type::GROUP, None, Some(ALL_USERS.into()), Permission::READ));
         }
         Ok(Some(grants))

@@ -62,6 +62,7 @@ impl Api {
         input: ListBucketsInput,
     ) -> S3Result<ListBucketsOutput> {
         self.store.reads.check_complete()?;
+        self.store.reads.check_buckets(tenant, None, |name| scope.reaches(name)).await?;
         let mut found = self.store.reads.buckets(tenant.clone()).await?;
         let is_in_region = input.bucket_region.is_none_or(|region| region == fixed::REGION);
         found.retain(|(name, _)| is_in_region && scope.reaches(name));

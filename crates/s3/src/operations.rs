@@ -35,7 +35,8 @@ impl S3 for Api {
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
-        self.bucket(&request, &request.input.bucket).await?;
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.store.reads.check_bucket(&bucket).await?;
         Ok(S3Response::new(HeadBucketOutput::default()))
     }
 
@@ -99,7 +100,7 @@ impl S3 for Api {
         request: S3Request<GetBucketPolicyInput>,
     ) -> Reply<GetBucketPolicyOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let policy = self.store.reads.settings(&bucket).await?.policy;
+        let policy = self.store.reads.settings_to_show(&bucket).await?.policy;
         let policy =
             policy.ok_or_else(|| s3_error!(NoSuchBucketPolicy, "this bucket has no policy"))?;
         let mut response =
@@ -113,7 +114,7 @@ impl S3 for Api {
         request: S3Request<GetBucketPolicyStatusInput>,
     ) -> Reply<GetBucketPolicyStatusOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let is_public = Some(self.store.reads.settings(&bucket).await?.is_public());
+        let is_public = Some(self.store.reads.settings_to_show(&bucket).await?.is_public());
         let policy_status = Some(PolicyStatus { is_public });
         Ok(S3Response::new(GetBucketPolicyStatusOutput { policy_status }))
     }
@@ -150,7 +151,7 @@ impl S3 for Api {
         request: S3Request<GetBucketCorsInput>,
     ) -> Reply<GetBucketCorsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let rules = cors::show(self.store.reads.settings(&bucket).await?.cors)?;
+        let rules = cors::show(self.store.reads.settings_to_show(&bucket).await?.cors)?;
         Ok(S3Response::new(GetBucketCorsOutput { cors_rules: Some(rules) }))
     }
 
@@ -225,7 +226,8 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let mut page = self.objects(bucket, request.input).await?;
+        let mut page = self.objects(bucket.clone(), request.input).await?;
+        self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
         Ok(S3Response::new(page))
     }
@@ -242,7 +244,8 @@ impl S3 for Api {
             // Meanwhile the key may have been revoked, or a gap may have opened.
             self.bucket(&request, &request.input.bucket).await?;
         }
-        let mut page = self.objects_v2(bucket, request.input).await?;
+        let mut page = self.objects_v2(bucket.clone(), request.input).await?;
+        self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(caller, &mut page.contents);
         Ok(S3Response::new(page))
     }
@@ -291,7 +294,7 @@ impl S3 for Api {
         request: S3Request<GetBucketTaggingInput>,
     ) -> Reply<GetBucketTaggingOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let tag_set = tags::to_xml(self.store.reads.settings(&bucket).await?.tags);
+        let tag_set = tags::to_xml(self.store.reads.settings_to_show(&bucket).await?.tags);
         if tag_set.is_empty() {
             return Err(s3_error!(NoSuchTagSet, "this bucket has no tags"));
         }

@@ -32,8 +32,8 @@ pub(crate) struct Found {
     pub(crate) claim: Claim,
     /// The window until which it is sure to last.
     ends: Window,
-    /// Whether a sector that has not been read may have changed its tags.
-    has_unsure_tags: bool,
+    /// Why its tags may have been changed without the catalogue's knowing.
+    unsure_tags: Option<Failure>,
 }
 
 /// The bytes that were asked for.
@@ -134,12 +134,12 @@ impl Api {
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(crate) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
         let (wanted, gaps) = (parse_version(version)?, self.store.reads.forbidding_gaps());
-        let Some(Version { id, metadata, claim, ends }) =
-            self.store.reads.version(name, wanted).await?
-        else {
+        let Some(found) = self.store.reads.version(name, wanted).await? else {
             let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
             return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
         };
+        let unsure_tags = self.store.reads.unsure_tags(&found, gaps);
+        let Version { id, metadata, claim, ends, .. } = found;
         let Kind::File(file) = metadata.kind else {
             let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
             let error = wanted.map_or(Failure::NoSuchKey.into(), deletion);
@@ -151,8 +151,7 @@ impl Api {
             return Err(with_headers(error, headers.into_iter().chain(time)));
         };
         let modified = headers::timestamp(metadata.modified_ms);
-        let has_unsure_tags = gaps.is_some_and(|gaps| gaps.may_supersede(id));
-        Ok(Found { version: id, modified, file, claim, ends, has_unsure_tags })
+        Ok(Found { version: id, modified, file, claim, ends, unsure_tags })
     }
 
     /// Whether this is the file of which the client has some bytes already, if it names one. A date
@@ -239,7 +238,7 @@ impl Api {
 impl Found {
     /// Fails unless the file is sure to have these tags still.
     pub(crate) fn check_tags(&self) -> Result<(), Failure> {
-        if self.has_unsure_tags { Err(Failure::Incomplete) } else { Ok(()) }
+        self.unsure_tags.clone().map_or(Ok(()), Err)
     }
 
     /// Those that were saved with it, but for any that the request overrides.

@@ -1,6 +1,7 @@
 //! Whatever both databases must do is one test, which is run on each.
 
 mod disks;
+mod doubts;
 mod names;
 mod rebuilding;
 mod renewals;

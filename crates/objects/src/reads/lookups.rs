@@ -34,6 +34,14 @@ impl Reads {
         Ok(self.catalogue.deletion_ids(name).await?)
     }
 
+    pub fn doubts_tags(&self, version: &Version) -> bool {
+        self.catalogue.doubts_tags(version)
+    }
+
+    pub(crate) async fn doubts_bucket(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        Ok(!self.catalogue.doubted_buckets(&bucket.tenant, Some(&bucket.name)).await?.is_empty())
+    }
+
     pub async fn has_bucket(&self, bucket: &Bucket) -> Result<bool, Failure> {
         Ok(self.catalogue.has_bucket(bucket).await?)
     }
@@ -51,7 +59,7 @@ impl Reads {
     }
 
     pub async fn is_sure_of_bucket(&self, bucket: &Bucket) -> Result<bool, Failure> {
-        Ok(self.catalogue.is_sure_of_bucket(bucket).await?)
+        Ok(self.catalogue.is_sure_of_bucket(bucket).await? && !self.doubts_bucket(bucket).await?)
     }
 
     /// It may be stale or have ended, so it is only for prefetching.

@@ -12,7 +12,7 @@ use catalogue::{Catalogue, CatalogueError, Incomplete, Page, Query, Term, Versio
 use client::{ReadCache, Reader};
 use futures::{StreamExt, TryStreamExt, stream};
 use metadata::Rent;
-use metadata::names::{Name, Serial};
+use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
 use protocol::Claim;
@@ -106,6 +106,31 @@ impl Reads {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Fails if a tenant's bucket may have been deleted: the one named, or else any that is `wanted`.
+    pub async fn check_buckets(
+        &self,
+        tenant: &str,
+        name: Option<&str>,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<(), Failure> {
+        let doubted = self.catalogue.doubted_buckets(tenant, name).await?;
+        let first = doubted.into_iter().find(|name| wanted(name) && !self.allows_stale());
+        first.map_or(Ok(()), |name| Err(Failure::BucketInDoubt(name)))
+    }
+
+    pub async fn check_bucket(&self, bucket: &Bucket) -> Result<(), Failure> {
+        self.check_buckets(&bucket.tenant, Some(&bucket.name), |_| true).await
+    }
+
+    /// Why a version's tags may be out of date, unless the operator allows that. `gaps` are from
+    /// before it was found.
+    pub fn unsure_tags(&self, version: &Version, gaps: Option<Incomplete>) -> Option<Failure> {
+        if gaps.is_some_and(|gaps| gaps.may_supersede(version.id)) {
+            return Some(Failure::Incomplete);
+        }
+        (self.doubts_tags(version) && !self.allows_stale()).then_some(Failure::TagsInDoubt)
     }
 
     pub async fn list_objects(&self, query: Query) -> Result<Page, Failure> {

@@ -18,10 +18,30 @@ pub enum PublicName {
 }
 
 impl Reads {
-    /// A bucket's settings as far as they are known. See [`Reads::public_name`] for a sure answer.
+    /// The settings that a bucket is treated by, as far as they are known. See
+    /// [`Reads::public_name`] for a sure answer.
     pub async fn settings(&self, bucket: &Bucket) -> Result<Settings, Failure> {
         let entry = self.catalogue.settings(bucket).await?;
-        Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default())
+        Ok(entry.map(|entry| self.in_force(entry)).unwrap_or_default())
+    }
+
+    /// A bucket's settings as its tenant left them. It fails if they are in doubt.
+    pub async fn settings_to_show(&self, bucket: &Bucket) -> Result<Settings, Failure> {
+        match self.catalogue.settings(bucket).await? {
+            Some(entry) if self.catalogue.doubts_settings(&entry) && !self.allows_stale() => {
+                Err(Failure::SettingsInDoubt)
+            }
+            entry => Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default()),
+        }
+    }
+
+    /// Doubted settings grant nothing and stop no renewal. They only keep the bucket's public name.
+    pub(crate) fn in_force(&self, entry: SettingsEntry) -> Settings {
+        if !self.catalogue.doubts_settings(&entry) {
+            return entry.into_settings();
+        }
+        let holds_public_name = entry.into_settings().holds_public_name;
+        Settings { holds_public_name, ..Settings::default() }
     }
 
     /// It fails whenever the bucket may have been closed without the catalogue's knowing: while a
@@ -37,7 +57,7 @@ impl Reads {
         if incomplete.is_some_and(|incomplete| incomplete.may_supersede(version)) {
             return Err(Failure::Incomplete);
         }
-        Ok(match entry.map(|entry| (entry.bucket.clone(), entry.into_settings())) {
+        Ok(match entry.map(|entry| (entry.bucket.clone(), self.in_force(entry))) {
             Some((bucket, it)) if it.holds_public_name => PublicName::Held(bucket, it.into()),
             Some(_) => PublicName::Released,
             None => PublicName::Unknown,

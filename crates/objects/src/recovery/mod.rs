@@ -96,7 +96,8 @@ impl Recovery {
     async fn settle_all(&self, retired: Vec<RunId>) -> Result<(), CatchUpError> {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
-        let statement = self.note_missed_tombstones(&survey).await?;
+        let statement = self.note_missed_entries(&survey).await?;
+        self.catalogue.doubt_entries_below(statement.doubted_below).await?;
         self.catalogue.restore_usage(statement).await?;
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
@@ -116,22 +117,31 @@ impl Recovery {
         Ok(self.catalogue.forget_runs(retired).await?)
     }
 
-    /// Gives the last statement, once it says which files may have been hidden by tombstones that
-    /// ended before this catalogue could read them. Every later rebuild must doubt those too.
-    async fn note_missed_tombstones(&self, survey: &Survey) -> Result<Statement, CatchUpError> {
+    /// Gives the last statement, once it says what may have been hidden or replaced by entries that
+    /// ended before this catalogue could read them. Every later rebuild must doubt that too.
+    async fn note_missed_entries(&self, survey: &Survey) -> Result<Statement, CatchUpError> {
         let (mut statement, now) = (self.statements.read().await?, self.network.time().await?);
         let claimed = self.catalogue.claimed_sectors().await?;
         let is_behind = self.catalogue.is_behind(&statement).await?
             || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector));
-        if is_behind
-            && statement.tombstones_last_until < now.window
-            && let Some(window) = self.schedule.outlived_tombstone_before(now.window)
-        {
+        let outlived = self.schedule.outlived_tombstone_before(now.window);
+        let Some(window) = outlived.filter(|_| is_behind) else { return Ok(statement) };
+        let last = statement.clone();
+        if last.tombstones_last_until < now.window {
             tracing::warn!(
                 "nothing shows that a gateway has kept the tombstones until now, so files whose \
                  paid time is over will not be served by name"
             );
             statement.doubted_before = window;
+        }
+        if last.changes_last_until < now.window {
+            tracing::warn!(
+                "nothing shows that a gateway has kept every change to buckets, settings and tags \
+                 until now, so tenants must confirm them, and no bucket is public until then"
+            );
+            statement.doubted_below = self.catalogue.serial_above_earlier_writes().await?;
+        }
+        if statement != last {
             self.statements.write(statement.clone()).await?;
         }
         Ok(statement)

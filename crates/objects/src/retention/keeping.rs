@@ -86,7 +86,8 @@ impl Retention {
     /// they hide or replace could outlast them, and show again after a rebuild.
     pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
         let (mut outcome, known) = (Ok(()), &Ends::default());
-        let mut has_waited = false;
+        let (mut has_waited, mut has_every_change) = (false, true);
+        let kept_until = self.schedule.overdue_by(self.leadership.window());
         for kind in NeededEntry::ALL {
             // An end of 0 is one that has not been looked up, which is about to be put right unless
             // nothing can be saved.
@@ -110,12 +111,18 @@ impl Retention {
                     }
                     let longest =
                         copies.into_iter().flatten().max_by_key(|it| it.values().min().copied());
+                    has_every_change &= longest.is_some() || kind == NeededEntry::Tombstone;
                     sectors.extend(longest.into_iter().flat_map(BTreeMap::into_keys));
                 }
                 (after, outcome) = (last, outcome.and(self.keep_sectors(sectors, now).await));
             }
         }
-        outcome
+        outcome?;
+        if has_waited && has_every_change && self.leadership.is_leader() {
+            self.catalogue.note_changes_kept(kept_until);
+            self.accounts.save_usage().await?;
+        }
+        Ok(())
     }
 
     /// While the catalogue has a gap, any sector may hold a piece of a file that it does not list.

@@ -56,6 +56,7 @@ impl Retention {
                 Ok(self.catalogue.extend_bucket_entry(entry, ends).await?)
             });
             future::join_all(kept).await.into_iter().collect::<Result<(), Failure>>()?;
+            self.accounts.save_usage().await?;
         }
         Ok(())
     }
@@ -114,6 +115,7 @@ impl Retention {
             }
             let saved = join_all(due.into_iter().map(|entry| self.save_settings_again(entry)));
             saved.await.into_iter().collect::<Result<(), _>>()?;
+            self.accounts.save_usage().await?;
         }
         Ok(())
     }
@@ -136,6 +138,7 @@ impl Retention {
             let kept = stream::iter(due).map(|entry| self.refresh_tag_entry(entry, soon));
             let kept: Vec<_> = kept.buffer_unordered(SAVES_AT_ONCE).collect().await;
             kept.into_iter().collect::<Result<(), _>>()?;
+            self.accounts.save_usage().await?;
         }
         Ok(())
     }

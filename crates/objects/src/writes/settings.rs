@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalogue::{Condition, SettingsChange, SettingsEntry};
+use catalogue::{Condition, SettingsChange};
 use metadata::Kind;
 use metadata::names::{Bucket, Serial};
 use metadata::settings::Settings;
@@ -94,12 +94,20 @@ impl Writes {
         if should_exist && !exists {
             return Err(Failure::NoSuchBucket);
         }
-        let before = entry.filter(|_| exists).map(SettingsEntry::into_settings).unwrap_or_default();
+        let entry = entry.filter(|_| exists);
+        let is_doubted = entry.as_ref().is_some_and(|entry| self.catalogue.doubts_settings(entry));
+        let is_sure = exists && !self.reads.doubts_bucket(bucket).await?;
+        let mut before = entry.map(|entry| self.reads.in_force(entry)).unwrap_or_default();
+        if is_doubted {
+            // It may have been deleted, and another tenant may then have taken the name.
+            let found = self.reads.public_name(&bucket.name).await?;
+            before.holds_public_name = matches!(found, PublicName::Held(it, _) if it == *bucket);
+        }
         let mut after = before.clone();
         change(&mut after);
-        if exists && after == before {
+        if is_sure && !is_doubted && after == before {
             return Ok(());
-        } else if exists && !should_exist {
+        } else if is_sure && !should_exist {
             return Err(Failure::BucketExists);
         }
         let takes_public_name = after.is_public() && !before.holds_public_name;
@@ -111,7 +119,7 @@ impl Writes {
                 _ => {}
             }
         }
-        let closes = after.closes(&before);
+        let closes = after.closes(&before) || (is_doubted && after == before);
         let change = SettingsChange { replaces, takes_public_name, closes, makes_bucket: !exists };
         let write = Write::bare(bucket.key(""), Kind::Settings(after.into()));
         let flight =

@@ -26,7 +26,9 @@ impl Writes {
             && !self.catalogue.is_being_retagged(&name, file).await?
         {
             let version = self.reads.version(&name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
-            if version.file().is_some_and(|file| file.tags == tags) {
+            if version.file().is_some_and(|file| file.tags == tags)
+                && !self.reads.doubts_tags(&version)
+            {
                 // A copy in flight may carry earlier tags into the next version.
                 return match basis {
                     Some(it) if !self.catalogue.still_holds(&name, it.clone()).await? => {

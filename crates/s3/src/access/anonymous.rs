@@ -181,7 +181,9 @@ impl Api {
         let _turn = self.anonymous.lookups.acquire(visit.address).await?;
         let is_tagged = |file: &File| settings.lets_anyone_read(aspect, &name.key, &file.tags);
         let newest = self.store.reads.version(&name, None).await?;
-        let newest = newest.filter(|newest| newest.file().is_some_and(is_tagged));
+        let newest = newest.filter(|newest| {
+            newest.file().is_some_and(is_tagged) && !self.store.reads.doubts_tags(newest)
+        });
         Ok(Opening::Tagged(newest.ok_or_else(denied)?.id))
     }
 }
