@@ -12,7 +12,9 @@
 | Save the tombstones' date on the network, as an entry | An idle gateway would pay for a segment each time, for ever, and entries would have a new kind |
 | **Keep that date in the usage file** | Chosen. A rebuild already starts from that file, and a missing or old one errs only towards an error |
 
-The doubt is written to the same file before anything is read, so a crash or a second rebuild keeps it. A doubted file is not renewed, so its paid time goes on marking it.
+The doubt is written to the same file before anything is read, so a crash or a second rebuild keeps it. A doubted file is not charged for, so its paid time goes on marking it.
+
+**The first version lost data.** It did not renew a doubted file at all. In an independent check, a sector was dark for over a term, so that nothing could be charged or recorded, and the catalogue was then wiped. The rebuild doubted all 11 live files, and they ended half a term later. The gateway now keeps a doubted file's sectors at its own cost, until the tenant copies or deletes it. `a_file_in_doubt_is_kept_after_its_sectors_would_have_ended` holds that.
 
 ## Buckets, settings and tags
 

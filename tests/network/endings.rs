@@ -228,6 +228,32 @@ async fn a_rebuild_gives_an_error_for_a_file_whose_deletion_may_have_ended() {
 }
 
 #[tokio::test]
+async fn a_file_in_doubt_is_kept_after_its_sectors_would_have_ended() {
+    let profile = Profile { open_windows: 1, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
+    let (receipt, gateway) = (rig.save("live", &bytes).await, &rig.gateways()[0]);
+    close_sectors(&rig).await;
+    gateway.kill().await;
+    let (network, sector) = (rig.network(), receipt.certificates[0].statement.sector);
+    let now = async || network.time().await.unwrap().window;
+    let (outlived, ends) = (now().await.after(12), now().await.after(16));
+    let (to, amount) = (network.key().public(), Credits(1 << 40));
+    network.submit(Action::Issue { to, amount }).await.unwrap();
+    network.renew(sector, ends).await.unwrap();
+    wait_for("the paid time to be over", async || now().await >= outlived).await;
+
+    gateway.empty_data_dir();
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    let doubt = rig.s3().get(BUCKET, "live").await.unwrap_err().to_string();
+    assert!(doubt.contains("by its version id"), "{doubt}");
+    wait_for("the sector's first end", async || now().await > ends.after(1)).await;
+    let found = network.ask(&Locate(sector), PATIENCE).await.unwrap();
+    assert!(found.is_some(), "a live file was left to end");
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
+
+#[tokio::test]
 async fn a_gateway_that_kept_its_catalogue_doubts_no_file_however_long_it_was_down() {
     let (rig, _, bytes) = outlive_a_deletion().await;
     rig.gateways()[0].restart().await;

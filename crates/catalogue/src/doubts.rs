@@ -2,7 +2,8 @@
 //!
 //! A tombstone lasts a term, and a hidden file is not renewed, so its paid time is over by then. But
 //! anyone can keep its sectors for longer. If no gateway is known to have refreshed the tombstones,
-//! a rebuild cannot tell such a file from a live one, so it is neither served by name nor renewed.
+//! a rebuild cannot tell such a file from a live one, so it is not served by name, and its sectors
+//! are kept without a charge, since its paid time must go on marking it.
 //! Its row in `dues` is then in no bucket, and lapsed. Any new version of its key removes that row.
 //!
 //! Buckets, settings and tags have no paid time. So if no gateway is known to have refreshed the

@@ -80,6 +80,20 @@ impl Catalogue {
         self.db.read(read).await
     }
 
+    /// The next few files that are in doubt, and are not known to last beyond this window.
+    pub async fn doubted_files_ending_by(
+        &self,
+        window: Window,
+        after: Option<Due>,
+    ) -> Result<Vec<Due>> {
+        let sql = "SELECT version, price, paid FROM dues
+                   WHERE bucket = 0 AND lapsed = 1 AND ends <= ?1 AND (paid, version) > (?2, ?3)
+                   ORDER BY paid, version LIMIT ?4";
+        let (paid, version) = after.map_or((0, 0), |file| (file.paid.0, file.version.0));
+        let params = (window.0, paid, version, LAPSES_AT_ONCE as u64);
+        self.db.read(move |db| all(db, sql, params, Due::from_row)).await
+    }
+
     /// Notes that these files' grace periods are bought, except for any that was renewed meanwhile.
     pub async fn mark_lapsed(&self, files: Vec<Due>) -> Result<()> {
         let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2";

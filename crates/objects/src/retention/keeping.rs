@@ -82,6 +82,22 @@ impl Retention {
         outcome
     }
 
+    /// Renews the sectors of files that a rebuild doubts. Any may be live, so none is left to end
+    /// before its tenant has saved it again or deleted it.
+    pub(crate) async fn keep_doubted_files(&self) -> Result<(), Failure> {
+        let (mut after, mut outcome) = (None, Ok(()));
+        while self.leadership.is_leader() {
+            let now = self.network.time().await?.window;
+            let due_by = self.schedule.due_by(now);
+            let files = self.catalogue.doubted_files_ending_by(due_by, after).await?;
+            let Some(&last) = files.last() else { break };
+            let goals = files.into_iter().map(|file| (file, self.schedule.renewed(due_by, now)));
+            outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
+            after = Some(last);
+        }
+        outcome
+    }
+
     /// Renews the sectors of small entries that should have been saved again by now. Otherwise what
     /// they hide or replace could outlast them, and show again after a rebuild.
     pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
