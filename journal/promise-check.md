@@ -15,11 +15,56 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
 - **At 463e9318, 52 of the 61 runs were made: 49 held, and [three broke](#the-run-at-463e9318),** with `--seed 82014700`. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
 - **At a6a611ba the whole set ran: 59 runs held, and two broke,** with `--seed 9646200`. In `eclipses` (3 verdicts of 786) and `absence` (2 of 688), unharmed nodes went unpaid for [late seals](bug-busy-node-seals-late.md). None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
   The changed `disks --postgres` also held with seed 82014727, which had shown its race.
-- **One later change has not been checked.** It undid [a rule for whose receipts an audit counts](bug-audit-left-out-a-second-key.md), in the command line alone. That known issue is open again, whatever the list says of P36.
+- **One change before release 0.1 was not checked.** It undid [a rule for whose receipts an audit counts](bug-audit-left-out-a-second-key.md), in the command line alone.
+- **At e2e2317d, 44 runs were made, of 39 of the set's 73: 41 held, and [three broke](#the-run-at-e2e2317d).** Two of those lost acknowledged writes.
 
 In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
+
+## The run at e2e2317d
+
+This is the first check of recovery without rollback, and of upgrades from release 0.1. The binaries were an optimised test build. Each run had cores of its own, out of 24, and its data on a RAM disk. There were 20 minutes, so the scenarios nearest to the changes went first. `eclipses` ran with six seeds, and no run was repeated. A build and two trials shared the cores for the last three minutes.
+
+- **P74, P29 and P3 broke in `eclipses`** (seed 112950152). One sector was dark for a term and a quarter, so files passed their paid time. The catalogue was lost a second after it had become complete again.
+  The rebuild [doubted those files](bug-tombstone-ended-unseen.md), and did not renew them. Half a term later all 11 live files gave 404, although every node was up and the lab had credit. That bug was new in this release.
+  99a641d4 keeps the sectors of doubted files. A shortened trial of those steps lost all four of its files at e2e2317d. At 99a641d4 it lost none, but there the rebuild doubted nothing, so it did not test the fix. `eclipses` has not been run since, and would still fail on a doubted file, which gives 503 by name.
+- **P90 broke in `blink`** (seed 112950068). Five of six rollbacks by half a second went unnoticed, since the witnesses' marks lag behind receipts. After the next rebuild, 15 of 1,186 versions were gone, 13 of them acknowledged puts and deletes. Clients got 404s and older versions. It is an open bug.
+- **P46 broke in `absence`** (seed 112950014). Two unharmed nodes went unpaid in one window of 2 s, for late seals. The other 661 such verdicts were passes. No run of `eclipses` had a late seal, but six runs are not the ten that were wanted.
+
+These held: `amnesia` (112950020), `bereft` (112950050), `botched` (112950058), `dark` (112950048), `disks` (112950026), `eclipses` (112950052), `eclipses` (112950252), `eclipses` (112950352), `eclipses` (112950452), `eclipses` (112950552), `flaps` (112950034), `forgers` (112950054), `fork` (112950067), `impostor` (112950059), `index` (112950047), `masked` (112950015), `mayhem` (112950008), `names` (112950002), `names --postgres` (112950003), `orphans` (112950045), `pruned` (112950063), `races` (112950038), `races --postgres` (112950039), `relapse` (112950066), `renewal` (112950029), `reopen` (112950069), `reopen --postgres` (112950070), `repair` (112950001), `replay` (112950061), `replay --postgres` (112950062), `restore` (112950044), `returns` (112950046), `rollback` (112950064), `rolling` (112950071), `rolling --postgres` (112950072), `safeguards` (112950040), `scar` (112950037), `settings` (112950042), `snobs` (112950056), `term` (112950028), `wages` (112950060).
+
+No commit after e2e2317d has been checked. Those change the seal queue's ration and what a rebuild doubts.
+
+These were not run: `soak`, `frozen`, `collude`, `gaps`, `gaps --postgres`, `mayhem --postgres`, `cuts`, `cuts --postgres`, `uploads`, `uploads --postgres`, `marking`, `twins`, `twins --postgres --gateways 1`, `chills`, `amnesia --verifiers 7`, `halt`, `halt --postgres`, `buckets`, `buckets --postgres`, `disks --postgres`, `handover`, `cache`, `cache --postgres`, `blackout`, `cheat`, `incomplete`, `tenants`, `reseal`, `narrow`, `hostile`, `production`, `liars`, `leaks`, `rollback --postgres`. Nor were `cheat`, `chaos`, `sim` and `plant` of `tools/`. All 23 planted answers were caught.
+
+### Earlier runs of the new scenarios
+
+These were at f26037a0, on an overloaded machine, while the scenarios were being written.
+
+- `replay` (795700), `pruned` (172941), `rollback` (821848), `relapse` (973057), `blink` (427874), `reopen` (277079), `rolling` (924930, and 107065 with PostgreSQL), `bereft` (214466) and `amnesia` (33178) held.
+- **`fork` broke** (seeds 232063 and 322922). With no node up, the verifiers answered from the old ledger and signed a fork. They now wait for a node. The guide also lacked two steps of the way back: the marks of a fork that is longer than the true log, and the rebuild of a gateway that ran on it.
+- **One reply from a node is enough for them, which a single trial broke** (seed 921539). The verifiers, the gateway and three of eight nodes came back from snapshots, and the other nodes a minute later. The gateway acknowledged 183 writes on the fork, which the way back discards.
+- The first drafts of `fork` (470133, which held) and `blink` (36340, which was stopped) waited for fixed times, and on a stalled disk those ended before the verifiers had started. Both now wait for the ledger, and `fork` takes its snapshots in a quiet moment. Nobody else has reviewed these changes.
+
+### What changed in the old scenarios
+
+No checker in `history.py` changed. `restore`, `orphans` and `bereft` now destroy every checkpoint, record windows and verdicts, and compare balances. `amnesia`, `disks` and `mayhem` harm a verifier's log and local backup as well as its `data_dir`.
+`soak` takes backups, since blocks are deleted only behind one. A delete that names a version must now be refused.
+
+### Tests that changed since release 0.1
+
+The changes to existing tests were reviewed by reading, up to 99a641d4. Four fault tests still emptied only `data_dir`, and `chaos` had lost its wait for deletions after a restore. All five were put right. Two tests that were replaced as wrong, of a verifier's uplink and of a miss during a stall, are as strict as before. These ask for less:
+
+| test | what it no longer asks |
+|---|---|
+| `a_repair_that_the_migration_left_in_doubt_is_not_named` | It sets the doubt directly, so nothing tests that the migration finds it |
+| the ledger's random histories | That an unfinished repair stays listed as a source. They require that it is not released, and offers have only worked examples |
+| `failed_attempts_neither_pile_up_nor_push_out_the_last_copy` | Its later attempts offer nothing, so they cannot pile up |
+| `a_verifiers_history_levels_off_and_what_is_pruned_is_not_missed` | It prunes by `max_log_mb`, and not by `keep_blocks` |
+| `the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue` | It needs a gateway's rebuild, and a disk that has the batches' certificates |
+| `a_rival_that_was_known_takes_over_while_a_verifier_still_confirms_the_old_lease` | That a real verifier gives the old confirmation. A stand-in repeats it, and the gateway is held to the same |
+| those of redemption, and of the seal queue's slack | The rules changed: only a forgery forfeits at once, and readers give way later |
 
 ## The run at 463e9318
 
