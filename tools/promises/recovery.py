@@ -313,6 +313,7 @@ def undo_fork(net: Net, latest: dict[Process, Path]) -> None:
             for process in net.processes:
                 for path in process.data / "log-mark.json", process.home / "secrets/witnesses.json":
                     path.unlink(missing_ok=True)
+            net.reset_catalogue()
             start(net.processes)
 
 
