@@ -49,11 +49,24 @@ Verifiers that are all rolled back agree with each other, so only someone else c
 The first version asked the nodes once, and went on if none replied, so that a network could start without them. But then verifiers that were rolled back while the nodes were down went on from the old ledger, and stopped only when one returned, as our test of it showed.
 They now wait for a node, unless f+1 peers are answering already. A network whose nodes are all gone needs one step from its operators, which the log names.
 
+## What it costs a receipt
+
+We timed b1aef5fb and a64ca3f1 in turn, three times each, on 32 cores without AVX-512. There were 16 nodes and 4 verifiers in four regions 80 ms apart, made with network namespaces on one machine, and a seal of one round, which is insecure. The load was `cargo xtask fleet DIR --seconds 60 --hurry`.
+
+| seconds | b1aef5fb | a64ca3f1 |
+|---|---|---|
+| p50 receipt | 1.05, 1.14, 1.03 | **1.27, 1.25, 1.16** |
+| p99 receipt | 4.84, 2.87, 2.07 | 2.45, 2.45, 2.22 |
+| p99 read | 0.32, 0.74, 0.32 | 0.36, 0.33, 0.30 |
+
+The median is about 0.2 s slower. The likely cause is that each step of a receipt now waits for 2f+1 verifiers to confirm its state, but no change was timed alone. The p99s do not differ beyond the noise.
+Nothing was refused or answered wrongly. The machine was short of CPU, so 6 to 10% of packets were held over 5 ms too long, and our time limit cut one run of each build short before it had read its files back.
+
 ## Limits
 
 - A snapshot that is newer than every mark is not noticed. Marks are up to a second and a slot old. Closing that would put a round of signatures and a write on the nodes before every receipt.
   We first took this for a harmless limit. It is an open bug: an independent check put all four verifiers back by 0.5 s under load, six times. Five went unnoticed, and 15 of 1,186 listed versions were gone after the next rebuild, with no error. `a_write_is_witnessed_before_it_is_acknowledged` is expected to fail.
   No fix has been tried. One idea needs no further round: a batch's certificate is itself the network's signature, so a gateway or a node could show it as a mark, and a verifier whose ledger lacks that batch would stop.
-- One node's reply is enough to start. If the only nodes in reach have lost their marks or lie, the verifiers answer until another witness calls.
+- One node's reply is enough to start. If the only nodes in reach have lost their marks or lie, the verifiers answer until another witness calls. So they do if those nodes were rolled back with them: in one trial a gateway acknowledged 183 writes on such a fork, which the way back discards.
 - If more than f verifiers are rolled back but not all, they fetch the missing blocks, but [cannot know how they voted](never-vote-twice.md), and the ledger stays halted until their latest folders return.
 - The local backup has not been timed at full size, where it is 13 GB on the disk that votes are synced to.
