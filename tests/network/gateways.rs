@@ -235,12 +235,12 @@ async fn a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing(rig:
 
 /// Nothing takes SQLite's lock from a frozen process, so the others would wait until it woke.
 async fn freeze_between_writes(rig: &Rig, gateway: &Process) {
-    gateway.pause();
+    gateway.freeze().await;
     let is_free = || rig.postgres().is_some() || gateway::run_sql(&config(rig), "SELECT 1").is_ok();
     while !is_free() {
         gateway.resume();
         gateway.metric("writes_in_flight").await;
-        gateway.pause();
+        gateway.freeze().await;
     }
 }
 

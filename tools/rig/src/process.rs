@@ -76,9 +76,17 @@ impl Process {
         self.signal(Signal::CONT);
     }
 
-    /// Runs `work` while it is frozen. A signal alone is not enough for a copy of its files, since
-    /// each thread first finishes the system call that it is in.
+    /// Runs `work` while it is frozen.
     pub async fn while_frozen<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.freeze().await;
+        let result = work();
+        self.resume();
+        result
+    }
+
+    /// Pauses it, and waits until every thread has stopped. After the signal alone, a thread can
+    /// still write a file or take a lock.
+    pub async fn freeze(&self) {
         let threads = format!("/proc/{}/task", self.signal(Signal::STOP).as_raw_nonzero());
         let is_running = |thread: fs::DirEntry| {
             let status = fs::read_to_string(thread.path().join("status"));
@@ -87,9 +95,6 @@ impl Process {
         let is_frozen =
             async || !fs::read_dir(&threads).expect("its threads").flatten().any(is_running);
         wait_for("a process to freeze", is_frozen).await;
-        let result = work();
-        self.resume();
-        result
     }
 
     /// Copies its `data_dir` as it is at one moment, to a folder that does not exist yet.
