@@ -1,4 +1,4 @@
-# A gate in about a quarter of an hour
+# A shorter gate
 
 **The problem.** `.ci/run` took 49 minutes on 32 cores at b1aef5fb. About 430 tests each start a network, and each reserved four cores, so eight ran at once and mostly slept. Lints, installs and the build ran one after another, and the longest test ran last.
 
@@ -23,3 +23,24 @@ The other changes:
 - `cargo xtask test NAME` builds only the test programs whose source has that name. It still names the whole workspace, since otherwise dependencies get other features and are built again.
 
 A page of the journal may name files that have since been deleted. Such a page says which commit it describes, and the test of the documents then checks only its links.
+
+## The result
+
+From a fresh clone of 99a641d4, with Debian's packages already installed, `.ci/run` took 20 minutes and 25 s. That misses the limit of 20 minutes. About 4 went to the build, the lints and the installs.
+When we looked, 40 to 50% of the CPU was idle, so a density between three and four to a group should close the gap. We kept three, since a run that is refused costs more than a minute does.
+
+| seconds | the slowest ten |
+|---|---|
+| 314 | `nodes_that_reseal_on_demand_fail_every_window` |
+| 199 | `no_answer_is_wrong_and_nothing_is_deleted_when_all_verifiers_are_rolled_back` |
+| 189 | `a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering` |
+| 183 | `reads_outlast_a_halt_of_any_length` |
+| 181 | `a_lab_without_credit_is_warned_and_can_rescue_its_file_in_the_grace_period` |
+| 177 | `files_in_postgres_outlive_their_term_for_one_charge_through_kills_and_rebuilds` |
+| 176 | `files_in_sqlite_outlive_their_term_for_one_charge_through_kills_and_rebuilds` |
+| 172 | `every_promise_holds_in_a_short_storm` |
+| 156 | `the_production_profile_saves_and_reads_a_file` |
+| 141 | `files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later` |
+
+Two of 1,604 tests failed in that run. A planted bug no longer applied. And `gateways_that_die_or_freeze_under_load_give_no_wrong_answer` waited in vain for a takeover, with SQLite's lock held by the frozen gateway.
+The test looks at that lock after sending `SIGSTOP`, but a thread can run on for a moment and take it. It now waits until every thread has stopped. We inferred that cause from the logs, and did not reproduce it.
