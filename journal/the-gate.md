@@ -43,4 +43,4 @@ When we looked, 40 to 50% of the CPU was idle, so a density between three and fo
 | 141 | `files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later` |
 
 Two of 1,604 tests failed in that run. A planted bug no longer applied. And `gateways_that_die_or_freeze_under_load_give_no_wrong_answer` waited in vain for a takeover, with SQLite's lock held by the frozen gateway.
-The test looks at that lock after sending `SIGSTOP`, but a thread can run on for a moment and take it. It now waits until every thread has stopped. We inferred that cause from the logs, and did not reproduce it.
+The test means to freeze it between writes. We first blamed a thread that ran on after `SIGSTOP`, and made the test wait until all had stopped. An independent check found the likelier cause: the test probed the lock with `SELECT 1`, which succeeds beside a writer. It now asks for the write lock. We did not reproduce the failure.

@@ -236,7 +236,9 @@ async fn a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing(rig:
 /// Nothing takes SQLite's lock from a frozen process, so the others would wait until it woke.
 async fn freeze_between_writes(rig: &Rig, gateway: &Process) {
     gateway.freeze().await;
-    let is_free = || rig.postgres().is_some() || gateway::run_sql(&config(rig), "SELECT 1").is_ok();
+    // A read would succeed beside a writer, so this asks for the write lock, and does not wait.
+    let probe = "PRAGMA busy_timeout = 0; BEGIN IMMEDIATE; ROLLBACK";
+    let is_free = || rig.postgres().is_some() || gateway::run_sql(&config(rig), probe).is_ok();
     while !is_free() {
         gateway.resume();
         gateway.metric("writes_in_flight").await;
