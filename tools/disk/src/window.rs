@@ -1,5 +1,6 @@
 //! One whole window of the real node, with uploads and reads, between two cold starts.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -113,7 +114,14 @@ async fn start_uploads(s3: S3, uploads: f64) -> Result<(Files, Traffic)> {
         sleep(Duration::from_secs(1)).await;
     }
     let files = Files::new(s3).await?;
-    let workload = Workload { uploads, reads: 0.0, mean_kib: 8.0, sigma: 0.0 };
+    let workload = Workload {
+        uploads,
+        reads: 0.0,
+        mean_kib: 8.0,
+        sigma: 0.0,
+        burst: NonZeroU32::MIN,
+        surges: false,
+    };
     let traffic = Traffic::start(&files, workload).await?;
     Ok((files, traffic))
 }

@@ -14,6 +14,7 @@ mod parts;
 mod placement;
 pub mod reading;
 pub mod repair;
+mod schedule;
 pub mod sealing;
 pub mod standard;
 mod traffic;

@@ -1,13 +1,15 @@
 //! Uploads and reads that arrive at random, at fixed average rates.
 
+use std::num::NonZeroU32;
+use std::ops::RangeBounds;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use daemon::lock;
 use futures::future::{join_all, try_join_all};
-use rand::RngExt;
-use rand_distr::{Distribution, Exp1, LogNormal, Zipf};
+use rand::rngs::StdRng;
+use rand_distr::{Distribution, LogNormal, Zipf};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
@@ -15,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::file::File;
 use crate::files::Answer;
+use crate::schedule::Schedule;
 use crate::{Files, Latency, Sample};
 
 /// So that there is something to read from the first moment.
@@ -39,6 +42,12 @@ pub struct Workload {
     /// The standard deviation of their logarithm.
     #[arg(long, default_value_t = 1.0)]
     pub sigma: f64,
+    /// How many uploads arrive together, on average.
+    #[arg(long, default_value = "1")]
+    pub burst: NonZeroU32,
+    /// Upload at twice the mean rate for a fifth of every minute, and more slowly for the rest.
+    #[arg(long)]
+    pub surges: bool,
 }
 
 impl Workload {
@@ -116,11 +125,13 @@ impl Record {
 
     /// The uploads of files up to 8 MiB, and those of larger ones.
     pub fn uploads_by_size(&self) -> [Vec<Sample>; 2] {
-        [true, false].map(|is_small| {
-            let uploads = self.uploads.iter().zip(&self.uploaded_files);
-            let uploads = uploads.filter(|(_, it)| is_small == (it.size_bytes <= SMALL_FILE_BYTES));
-            uploads.map(|(upload, _)| *upload).collect()
-        })
+        [self.uploads_of(..=SMALL_FILE_BYTES), self.uploads_of(SMALL_FILE_BYTES + 1..)]
+    }
+
+    /// The uploads of files of these sizes.
+    pub fn uploads_of(&self, bytes: impl RangeBounds<usize>) -> Vec<Sample> {
+        let uploads = self.uploads.iter().zip(&self.uploaded_files);
+        uploads.filter(|(_, it)| bytes.contains(&it.size_bytes)).map(|(it, _)| *it).collect()
     }
 }
 
@@ -154,8 +165,8 @@ impl Traffic {
 
         let log = TrafficLog { started: Instant::now(), streams: Default::default() };
         let running = watch::Sender::new(());
-        let arrivals = |stream: usize, per_minute| Arrivals {
-            per_minute,
+        let arrivals = |stream: usize, schedule| Arrivals {
+            schedule,
             started: log.started,
             running: running.subscribe(),
             files: files.clone(),
@@ -166,10 +177,13 @@ impl Traffic {
         };
         let read = |files: Files, file| async move { files.read(file).await };
         let any = |files: &Files| files.nth(rand::random_range(0..files.count()));
+        let Workload { burst, surges, .. } = workload;
+        let uploads = Schedule { per_minute: workload.uploads, burst, surges };
+        let reads = Schedule::even(workload.reads / 2.0);
         let streams = [
-            arrivals(0, workload.uploads).spawn(move |_| File::fresh(size()), save),
-            arrivals(1, workload.reads / 2.0).spawn(|files| files.nth(zipf(files.count())), read),
-            arrivals(2, workload.reads / 2.0).spawn(any, read),
+            arrivals(0, uploads).spawn(move |_| File::fresh(size()), save),
+            arrivals(1, reads).spawn(|files| files.nth(zipf(files.count())), read),
+            arrivals(2, reads).spawn(any, read),
         ];
         Ok(Self { running, streams, log })
     }
@@ -208,9 +222,8 @@ pub(crate) fn zipf(files: usize) -> usize {
     Zipf::new(files as f64, 1.0).map_or(0, |zipf| zipf.sample(&mut rand::rng()) as usize - 1)
 }
 
-/// A Poisson process.
 struct Arrivals {
-    per_minute: f64,
+    schedule: Schedule,
     started: Instant,
     running: watch::Receiver<()>,
     files: Files,
@@ -227,9 +240,8 @@ impl Arrivals {
         F: Future<Output = Answer> + Send + 'static,
     {
         tokio::spawn(async move {
-            let (mut requests, mut at) = (JoinSet::new(), Duration::ZERO);
-            while let Ok(gap) = Duration::try_from_secs_f64(self.draw_gap_s()) {
-                at += gap;
+            let mut requests = JoinSet::new();
+            for at in self.schedule.times(rand::make_rng::<StdRng>()) {
                 tokio::select! {
                     () = sleep_until(self.started + at) => {}
                     _ = self.running.changed() => break,
@@ -249,9 +261,5 @@ impl Arrivals {
             }
             requests.join_all().await;
         })
-    }
-
-    fn draw_gap_s(&self) -> f64 {
-        rand::rng().sample::<f64, _>(Exp1) * 60.0 / self.per_minute
     }
 }

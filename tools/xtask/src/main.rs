@@ -5,6 +5,7 @@ mod lint;
 mod promises;
 mod targets;
 mod test;
+mod wan;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -22,6 +23,8 @@ enum Task {
     },
     /// The standard run: times to receipt and to read, with every answer checked.
     Bench(Options),
+    /// The same across regions 80 ms apart, with small files or a real day's. It needs root.
+    Wan(Options),
     /// Destroy a region during the standard run, and time the repair. With `--ledger` first, do
     /// it at full size on virtual time; with `--rounds`, see how many repairs verifiers can admit.
     Flood(Options),
@@ -68,6 +71,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { names } => test::test(&names),
         Task::Bench(options) => experiment("bench", options),
+        Task::Wan(Options { options }) => wan::time(&options),
         Task::Flood(options) => flood(options),
         Task::Durability(options) => experiment("durability", options),
         Task::Storm(options) => experiment("storm", options),

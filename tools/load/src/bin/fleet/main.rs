@@ -88,7 +88,11 @@ async fn main() -> Result<()> {
     let [small_receipts, large_receipts] = record.uploads_by_size().map(|it| Latency::of(&it));
     let mut report = json!({
         "readings": readings,
+        "saved_bytes": run.filling.bytes() + run.read_set.bytes() + run.traffic.bytes(),
         "receipts": receipts,
+        "receipts_to_64_kib": Latency::of(&record.uploads_of(..=64 << 10)),
+        "receipts_near_1_mib": Latency::of(&record.uploads_of(768 << 10..=1280 << 10)),
+        "receipts_near_8_mib": Latency::of(&record.uploads_of(6 << 20..=10 << 20)),
         "receipts_to_8_mib": small_receipts,
         "receipts_larger": large_receipts,
         "first_bytes": Latency::of(&record.first_bytes),
