@@ -14,13 +14,26 @@ Once the blocks take more than 4 GiB, none behind the last checkpoint is kept. A
 
 **Cost.** While blocks are being stuffed, a verifier that falls behind needs a checkpoint sooner. A replaced verifier that is down for more than 512 blocks no longer learns of it and erases its share, so its operator must erase `secrets_dir`.
 
-**What remains.** A member's junk is still ordered, and every verifier must check its signatures, so a liar can slow every block to about a second. It takes no room from others, since blocks are filled evenly from each member's lanes, and the disk that it takes is bounded.
-Consensus does not look inside transactions. Screening what peers pass on would keep junk out of honest leaders' blocks, but not out of the liar's own, and refusing those would make a vote depend on a state that has not been computed yet.
-`a_member_that_keeps_sending_junk_does_not_keep_blocks_full` shows it, and is expected to fail.
+## Junk that slowed every block
 
-We looked at two rations that need no state, and built neither. A leader could take only so many bytes a second from each peer's lanes. That would make the test pass, and would not cure the bug:
+After that fix a member's junk was still ordered, by honest leaders too, and every verifier checked its signatures. A full block has 16,384, which is about a second. Junk has two ways in, and each needed its own remedy.
+
+**Through honest leaders.** What a peer gossips now waits until the verifier has screened it against its ledger, as it does a client's submission. That runs off the consensus thread, takes 16 from each peer in turn, and stops at 2 MiB a second
+for each peer and class, since a liar can also sign valid votes without end. A transaction that is dropped by mistake, as by a verifier that lags, is gossiped again a second later, and its origin proposes it in its own turn.
+
+**In the liar's own blocks.** Voters cannot screen those: a vote would depend on a state that has not been computed yet. So execution is bounded instead. After 64 forgeries the rest of the block is passed over, and after 64 transactions
+of one author that changed nothing, so are that author's others. Signatures are checked ahead 256 at a time, so the bound holds for the parallel checks too. In the tests a block of 2,000 has 256 or 257 checked ahead.
+Cutting a block short would let its leader discard honest transactions, by putting them behind forgeries. So each verifier returns to its pool whatever such a block took out of it.
+
+We rejected one budget for all useless checks in a block: a liar's valid votes go first in honest blocks too, and would have used it up ahead of every client.
+
+**Tests.** `a_member_that_keeps_sending_junk_does_not_keep_blocks_full` and the two after it in `consensus`, and `junk` in `ledger`. We have not timed a network under this attack again.
+
+**What remains.** The limit is for each author, so a liar with 256 funded keys can still fill its own block with signatures to check. That costs about as much as proposing late, which it can always do.
+
+Earlier we looked at two rations that need no state, and neither is enough. A leader could take only so many bytes a second from each peer's lanes. Alone, that would not cure the bug:
 turns pass in milliseconds while transactions wait, so the liar's own full block in each rotation keeps execution busy, and honest transactions still queue behind it.
-Voters could also withhold their votes from a leader that has proposed too many bytes. But each of its turns would then end in a timeout, of up to 0.9 s by default, which is about what its junk costs now,
+Voters could also withhold their votes from a leader that has proposed too many bytes. But each of its turns would then end in a timeout, of up to 0.9 s by default, which is about what its junk cost,
 and a ration set too low would do the same to honest leaders in a burst. A liar can cause such timeouts anyway, by proposing late. So only taking its turns away removes the delay, and that is what replacing it does.
 
 Decrypting and hashing what a member sends is not rationed either, since the links are a library's, which counts only messages. That work is in proportion to the bytes sent, so it is a flood of packets,

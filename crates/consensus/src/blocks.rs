@@ -80,6 +80,13 @@ impl Blocks {
         })
     }
 
+    /// Offers again those of the last block's transactions that were waiting here. This is for a
+    /// block that was not executed to its end, or its leader could discard others' transactions.
+    pub fn offer_again(&self) {
+        self.pool.lock().put_back();
+        self.pool.arrived.notify_waiters();
+    }
+
     /// What to save with the state that the last block led to.
     pub fn anchor(&self) -> &Anchor {
         &self.anchor

@@ -67,5 +67,6 @@ fn hear(pool: &SharedPool, from: PublicKey, batch: AtMost<(Class, Bytes), MAX_BL
         let transaction = Transaction::from(bytes);
         pool.lock().hear((class, from), transaction, Instant::now());
     }
+    pool.heard.notify_one();
     pool.arrived.notify_waiters();
 }

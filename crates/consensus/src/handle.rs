@@ -1,6 +1,7 @@
 //! Starting consensus, and talking to it.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -136,6 +137,29 @@ impl Handle {
         self.pool.arrived.notify_waiters();
         self.pool.submitted.notify_one();
         Ok(())
+    }
+
+    /// From now on, we propose a peer's transaction only if `is_fit` has passed it. That runs on a
+    /// thread of its own, so it may check signatures.
+    pub async fn screen(
+        &self,
+        is_fit: impl Fn(&[u8]) -> bool + Clone + Send + 'static,
+    ) -> Infallible {
+        loop {
+            let heard = self.pool.lock().take_unscreened();
+            if heard.is_empty() {
+                self.pool.heard.notified().await;
+                continue;
+            }
+            let (pool, is_fit) = (self.pool.clone(), is_fit.clone());
+            daemon::blocking(move || {
+                for (origin, transaction) in heard.into_iter().filter(|(_, it)| is_fit(&it.bytes)) {
+                    pool.lock().admit(origin, transaction, Instant::now());
+                }
+                pool.arrived.notify_waiters();
+            })
+            .await;
+        }
     }
 
     /// Lets the blocks below `height` be deleted. Until then every block is kept.

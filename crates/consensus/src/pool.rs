@@ -3,6 +3,9 @@
 //! Each verifier has one bounded lane for each class, so none can take another's room, and blocks
 //! are filled evenly from the lanes. A transaction leaves when its block is delivered and not when
 //! it is finalized, because blocks finalized after the end of an era are never delivered.
+//!
+//! What a peer sends is proposed only once the application has screened it. Whatever is dropped on
+//! the way stays with that peer, which proposes it in its own turn.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::{Mutex, MutexGuard};
@@ -18,6 +21,8 @@ use crate::proposal::{MAX_BLOCK_TRANSACTIONS, Proposal, Transaction};
 use crate::{MAX_BLOCK_BYTES, MAX_TRANSACTION_BYTES, Refused};
 
 const LANE_BYTES: usize = 16 << 20;
+/// What is screened from one lane in a second: at most 8,192 signature checks.
+const SCREENED_BYTES_PER_S: usize = 2 << 20;
 const MAX_AGE: Duration = Duration::from_secs(60);
 
 /// How long a finalized transaction is remembered, so that late gossip doesn't bring it back.
@@ -46,6 +51,8 @@ pub(crate) struct SharedPool {
     pub arrived: Notify,
     /// Wakes the gossip.
     pub submitted: Notify,
+    /// Wakes the screening.
+    pub heard: Notify,
 }
 
 impl SharedPool {
@@ -56,10 +63,22 @@ impl SharedPool {
 
 #[derive(Default)]
 pub(crate) struct Pool {
-    lanes: BTreeMap<(Class, PublicKey), Lane>,
+    lanes: BTreeMap<Origin, Lane>,
+    /// `None` if the application screens nothing.
+    unscreened: Option<BTreeMap<Origin, Unscreened>>,
+    /// What the last delivered block took out of the lanes.
+    last_delivered: Vec<(Origin, Entry)>,
     /// The era in which each recent transaction was finalized.
     finalized: HashMap<Hash, u64>,
     remembered: VecDeque<(Instant, Hash)>,
+}
+
+type Origin = (Class, PublicKey);
+
+#[derive(Default)]
+struct Unscreened {
+    queue: VecDeque<Transaction>,
+    weight_this_second: usize,
 }
 
 #[derive(Default)]
@@ -69,6 +88,7 @@ struct Lane {
     weight: usize,
 }
 
+#[derive(Clone)]
 struct Entry {
     transaction: Transaction,
     arrived: Instant,
@@ -89,16 +109,33 @@ impl Lane {
 }
 
 impl Pool {
-    /// Takes a transaction from a peer, unless it has just been finalized.
-    pub(crate) fn hear(
-        &mut self,
-        lane: (Class, PublicKey),
-        transaction: Transaction,
-        now: Instant,
-    ) {
+    /// Takes a transaction from a peer.
+    pub(crate) fn hear(&mut self, origin: Origin, transaction: Transaction, now: Instant) {
+        let Some(unscreened) = &mut self.unscreened else {
+            return self.admit(origin, transaction, now);
+        };
+        let is_known = self.lanes.get(&origin).is_some_and(|it| it.ids.contains(&transaction.id));
+        let waiting = unscreened.entry(origin).or_default();
+        if !is_known && waiting.weight_this_second + weight(&transaction) <= SCREENED_BYTES_PER_S {
+            waiting.weight_this_second += weight(&transaction);
+            waiting.queue.push_back(transaction);
+        }
+    }
+
+    /// The next few from each peer, so that one's flood does not hold up another's. From the first
+    /// call on, peers' transactions wait for this.
+    pub(crate) fn take_unscreened(&mut self) -> Vec<(Origin, Transaction)> {
+        let mut taken = Vec::new();
+        for (&origin, Unscreened { queue, .. }) in self.unscreened.get_or_insert_default() {
+            taken.extend(queue.drain(..queue.len().min(16)).map(|it| (origin, it)));
+        }
+        taken
+    }
+
+    /// Lets a peer's transaction be proposed, unless it has just been finalized.
+    pub(crate) fn admit(&mut self, origin: Origin, transaction: Transaction, now: Instant) {
         if !self.finalized.contains_key(&transaction.id) {
-            // The peer keeps it, and proposes it in its own turn.
-            let _ = self.submit(lane, transaction, now);
+            let _ = self.submit(origin, transaction, now);
         }
     }
 
@@ -201,12 +238,27 @@ impl Pool {
 
     pub(crate) fn delivered(&mut self, block: &Proposal) {
         let ids: HashSet<_> = block.ids().collect();
-        for lane in self.lanes.values_mut().filter(|lane| !lane.ids.is_disjoint(&ids)) {
-            lane.remove(|entry| ids.contains(&entry.transaction.id));
+        self.last_delivered.clear();
+        for (&origin, lane) in self.lanes.iter_mut().filter(|(_, it)| !it.ids.is_disjoint(&ids)) {
+            let is_in_block = |entry: &Entry| ids.contains(&entry.transaction.id);
+            let leaving = lane.queue.iter().filter(|entry| is_in_block(entry));
+            self.last_delivered.extend(leaving.map(|entry| (origin, entry.clone())));
+            lane.remove(is_in_block);
         }
     }
 
+    /// Returns to the lanes whatever the last delivered block took out of them.
+    pub(crate) fn put_back(&mut self) {
+        for (origin, entry) in std::mem::take(&mut self.last_delivered) {
+            let _ = self.submit(origin, entry.transaction, entry.arrived);
+        }
+    }
+
+    /// To be called once a second.
     pub(crate) fn age(&mut self, now: Instant) {
+        for waiting in self.unscreened.iter_mut().flat_map(BTreeMap::values_mut) {
+            waiting.weight_this_second = waiting.queue.iter().map(weight).sum();
+        }
         for lane in self.lanes.values_mut() {
             lane.remove(|entry| now - entry.arrived > MAX_AGE);
         }

@@ -21,5 +21,5 @@ pub use answers::{Answers, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;
-pub use rules::{Genuine, Precheck};
+pub use rules::{Applied, Genuine, Precheck};
 pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};

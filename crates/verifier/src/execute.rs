@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use consensus::{Anchor, Block, Blocks, Handle};
 use daemon::blocking;
 use futures::FutureExt;
-use ledger::{Ledger, Precheck};
+use ledger::{Applied, Ledger, Precheck};
 use protocol::calls::question::Now;
 use protocol::{Committee, NetworkKey};
 use rayon::prelude::*;
@@ -99,6 +99,7 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
         async {
             let ended = tokio::select! {
                 ended = execute(shared, ledger, &handle, &mut blocks, due, &executed) => ended,
+                never = screen(shared, &handle) => match never {},
                 () = until_stranded(shared, config, &executed) => {
                     Err(consensus::Error::Behind.into())
                 }
@@ -117,6 +118,17 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
         Error::Consensus(consensus::Error::Behind) => Ok(reached),
         error => Err(error),
     }
+}
+
+/// Keeps a lying peer's junk out of the blocks that we propose.
+async fn screen(shared: &Shared, handle: &Handle) -> Infallible {
+    let heads = shared.head.subscribe();
+    let is_fit = move |bytes: &[u8]| {
+        let head = heads.borrow().clone();
+        head.zip(codec::decode(bytes).ok())
+            .is_some_and(|(head, it)| head.ledger.screen(&it).is_ok())
+    };
+    handle.screen(is_fit).await
 }
 
 /// Returns once we stand still on a chain that the others have left by a handover.
@@ -226,18 +238,22 @@ pub(crate) async fn apply(
     // Parallel iterators run on the pool that they are started in.
     let execute = move || {
         let before = ledger.clone();
-        if block.handover {
-            ledger.hand_over(block.height, block.digest, &block.transactions);
+        let Block { height, digest, transactions, .. } = &block;
+        let applied = if block.handover {
+            let applied = ledger.hand_over(*height, *digest, transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");
+            applied
         } else {
-            let prechecks = ledger.prechecks(&block.transactions);
-            let genuine = prechecks.par_iter().flat_map_iter(Precheck::run).collect();
-            ledger.apply_prechecked(block.height, block.digest, &block.transactions, genuine);
-        }
+            let check = |all: &[Precheck]| all.par_iter().flat_map_iter(Precheck::run).collect();
+            ledger.apply_prechecked(*height, *digest, transactions, check)
+        };
         ledger.update_digest(&before);
-        ledger
+        (ledger, applied)
     };
-    let ledger = shared.workers.blocks.run(execute).await;
+    let (ledger, applied) = shared.workers.blocks.run(execute).await;
+    if applied == Applied::CutShort {
+        blocks.offer_again();
+    }
     follow_committee(named_before.as_ref(), ledger.next_committee(), blocks);
     ledger
 }

@@ -81,21 +81,47 @@ fn a_waiting_transaction_is_gossiped_again_and_in_the_end_dropped() {
     assert_eq!(pool.len(), 0);
 }
 
-/// Consensus cannot tell junk from votes. See `journal/bug-liar-halts-consensus.md`.
-#[test]
-#[should_panic(expected = "junk fills every block")]
-fn a_member_that_keeps_sending_junk_does_not_keep_blocks_full() {
-    let (mut pool, now) = (Pool::default(), Instant::now());
-    let mut last_block_bytes = 0;
+/// The bytes with each mark in 20 blocks, while member 1 floods and member 2 sends a little.
+fn ordered_during_a_flood(is_fit: impl Fn(u8) -> bool) -> BTreeMap<u8, usize> {
+    let (mut pool, now, mut ordered) = (Pool::default(), Instant::now(), BTreeMap::new());
+    assert!(pool.take_unscreened().is_empty());
     for _ in 0..20 {
         for _ in 0..4 {
             pool.hear(lane(Class::Client, 1), marked(1, MAX_TRANSACTION_BYTES), now);
         }
+        pool.hear(lane(Class::Client, 2), marked(2, 100), now);
+        for (origin, it) in pool.take_unscreened().into_iter().filter(|it| is_fit(it.1.bytes[0])) {
+            pool.admit(origin, it, now);
+        }
         let transactions = pool.fill(0, MAX_BLOCK_BYTES, HashSet::new());
-        last_block_bytes = transactions.iter().map(weight).sum();
+        for Transaction { bytes, .. } in &transactions {
+            *ordered.entry(bytes[0]).or_default() += bytes.len();
+        }
         let block = Proposal { transactions, ..Proposal::root(crate::types::Digest([0; 32])) };
         pool.finalized(0, &block, now);
         pool.delivered(&block);
     }
-    assert!(last_block_bytes < MAX_BLOCK_BYTES, "junk fills every block");
+    ordered
+}
+
+#[test]
+fn a_member_that_keeps_sending_junk_does_not_keep_blocks_full() {
+    assert_eq!(ordered_during_a_flood(|mark| mark != 1), [(2, 2000)].into());
+}
+
+#[test]
+fn a_flood_that_passes_the_screen_is_held_to_its_quota() {
+    assert_eq!(ordered_during_a_flood(|_| true), [(1, SCREENED_BYTES_PER_S), (2, 2000)].into());
+}
+
+#[test]
+fn what_waited_here_is_proposed_again_after_a_block_that_was_cut_short() {
+    let (mut pool, now, honest) = (Pool::default(), Instant::now(), marked(2, 100));
+    pool.submit(lane(Class::Client, 2), honest.clone(), now).unwrap();
+    let transactions = vec![marked(1, 100), honest];
+    let block = Proposal { transactions, ..Proposal::root(crate::types::Digest([0; 32])) };
+    pool.finalized(0, &block, now);
+    pool.delivered(&block);
+    pool.put_back();
+    assert_eq!(shares(&pool), [(2, 100)].into());
 }

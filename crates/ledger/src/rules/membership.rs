@@ -162,11 +162,16 @@ impl Ledger {
 
     /// Applies the block with which consensus hands over. The key has gone to those who were named
     /// before it, so they are seated before anything in it can name others.
-    pub fn hand_over(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) {
+    pub fn hand_over(
+        &mut self,
+        height: u64,
+        digest: [u8; 32],
+        transactions: &[Bytes],
+    ) -> super::Applied {
         if let Some(next) = self.head.next_committee.take() {
             self.head.committee = next;
         }
-        self.apply(height, digest, transactions);
+        self.apply(height, digest, transactions)
     }
 
     pub(super) fn change_seal(

@@ -4,6 +4,7 @@
 //! nothing behind but its outcome.
 
 mod batch;
+mod block;
 mod checked;
 mod copyset;
 mod damage;
@@ -40,10 +41,10 @@ mod tail;
 mod toll;
 mod window;
 
-use bytes::Bytes;
 use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
+pub use block::Applied;
 pub(crate) use fresh::Draw;
 pub use precheck::{Genuine, Precheck};
 pub(crate) use retired::Holder;
@@ -55,37 +56,24 @@ fn require(condition: bool, otherwise: Rejection) -> Result<(), Rejection> {
 }
 
 impl Ledger {
-    /// Applies the next finalized block. Consensus does not look inside transactions, so whatever
-    /// is not a genuine one is passed over.
-    pub fn apply(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) {
-        (self.head.height, self.head.block) = (height, digest);
-        for transaction in transactions.iter().filter_map(|bytes| codec::decode(bytes).ok()) {
-            if !self.is_moot(&transaction)
-                && let Ok(toll) = self.fitness(&transaction)
-            {
-                self.take_toll(transaction.author, toll);
-                self.execute(transaction);
-            }
-        }
-        self.open_slots();
-        self.challenge_queued();
-    }
-
     /// Checks that a transaction is fit for a block: its author's, in date, new, and paid for.
     pub fn screen(&self, transaction: &Signed<Transaction>) -> Result<(), Rejection> {
-        self.fitness(transaction).map(drop)
+        self.check_costly(self.check_cheaply(transaction)?, transaction)
     }
 
-    fn fitness(&self, transaction: &Signed<Transaction>) -> Result<Toll, Rejection> {
+    fn check_cheaply(&self, transaction: &Signed<Transaction>) -> Result<Toll, Rejection> {
         let (now, expires) = (self.head.tick, transaction.statement.expires);
         require(self.knows(transaction.author), Rejection::UnknownAuthor)?;
         let in_date = (now..=now.after(Transaction::MAX_LIFE_TICKS)).contains(&expires);
         require(in_date, Rejection::Expired)?;
         let toll = self.toll(transaction)?;
-        require(self.is_genuine(transaction), Rejection::Forged)?;
         require(!self.tables.outcomes.contains((expires, transaction.id())), Rejection::Replayed)?;
-        require(self.is_worth(toll, transaction), Rejection::Busy)?;
         Ok(toll)
+    }
+
+    fn check_costly(&self, toll: Toll, transaction: &Signed<Transaction>) -> Result<(), Rejection> {
+        require(self.is_genuine(transaction), Rejection::Forged)?;
+        require(self.is_worth(toll, transaction), Rejection::Busy)
     }
 
     /// Strangers leave no outcomes behind, or anyone could fill the ledger with them for free.

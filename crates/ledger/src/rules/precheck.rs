@@ -3,10 +3,8 @@
 //! This changes no outcome. A rule that needs a signature checks it, unless that very signature on
 //! that very statement has been found genuine, and only [`Precheck::run`] can say so.
 
-use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use protocol::threshold::NetworkSignature;
 use protocol::{Action, NetworkKey, RoundOpened, Signed, Statement, Transaction, Vote};
 use serde::Serialize;
@@ -57,9 +55,9 @@ impl Precheck {
 
 impl Ledger {
     /// The checks that applying these transactions is likely to need.
-    pub fn prechecks(&self, transactions: &[Bytes]) -> Vec<Precheck> {
-        let decoded = transactions.iter().filter_map(|bytes| codec::decode(bytes).ok());
-        let wanted = decoded.filter(|it: &Signed<_>| self.knows(it.author) && !self.is_moot(it));
+    pub(super) fn prechecks(&self, transactions: &[Signed<Transaction>]) -> Vec<Precheck> {
+        let is_wanted = |it: &&Signed<_>| !self.is_moot(it) && self.check_cheaply(it).is_ok();
+        let wanted = transactions.iter().filter(is_wanted).cloned();
         let mut rounds = BTreeSet::new();
         let precheck = |transaction| Precheck {
             network: self.genesis().key,
@@ -76,19 +74,6 @@ impl Ledger {
         let seat = self.head.committee.seat_of(&report.author)?;
         let round = self.round(round).filter(|it| it.beacon.is_none())?;
         (!round.forgers.contains(&seat)).then_some((round.opened, beacon))
-    }
-
-    /// Like [`Ledger::apply`], given what came of the block's [`Ledger::prechecks`].
-    pub fn apply_prechecked(
-        &mut self,
-        height: u64,
-        digest: [u8; 32],
-        transactions: &[Bytes],
-        genuine: HashSet<Genuine>,
-    ) {
-        self.prechecked = Some(Arc::new(genuine));
-        self.apply(height, digest, transactions);
-        self.prechecked = None;
     }
 
     pub(super) fn is_genuine(&self, signed: &Signed<impl Statement>) -> bool {

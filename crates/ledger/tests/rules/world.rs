@@ -180,9 +180,9 @@ impl World {
         let encoded: Vec<_> = transactions.iter().map(|t| codec::encode(t).into()).collect();
         let height = self.ledger.height() + 1;
         let digest = proof::Seed::of(&height.to_le_bytes()).0;
-        let genuine = self.ledger.prechecks(&encoded).iter().flat_map(Precheck::run).collect();
+        let check = |all: &[Precheck]| all.iter().flat_map(Precheck::run).collect();
         let watched = self.watcher.map(|watcher| (watcher, self.ledger.clone()));
-        self.ledger.apply_prechecked(height, digest, &encoded, genuine);
+        self.ledger.apply_prechecked(height, digest, &encoded, check);
         self.log.iter_mut().for_each(|log| log.push(encoded.clone()));
         if let Some((watcher, before)) = watched {
             watcher(&before, &self.ledger);
