@@ -49,6 +49,7 @@ What remains of these is a [stated limit](../docs/promises.md#limits-of-verdicts
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)
+- [The end of a window left a node no time to commit its seal](bug-no-time-to-commit.md)
 - [Five promises that verdicts do not keep](limits-of-verdicts.md)
 - [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
 - [A verifier's pause hid an outage of its link, and honest nodes got strikes](bug-pause-hides-an-outage.md)

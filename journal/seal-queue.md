@@ -62,6 +62,7 @@ B's host hides how the gain from A to C divides between the priority and the rat
 
 ## What is left
 
+- A later run of `absence` showed [a cause in the ledger](bug-no-time-to-commit.md), which is fixed.
 - **Reads meet their target, and receipts do not always.** The likely cause is the ration's [thin margin](seal-ration.md#the-result) on such a processor, since A never refused and needed a third as many sectors.
   The next thing to try is B on a quiet host, or a ration between the two.
 - `eclipses` held in all six runs with B or C, at load averages of 50 to 590. That is too few to call the bug fixed.

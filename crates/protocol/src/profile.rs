@@ -283,14 +283,18 @@ impl Profile {
     /// if a node would otherwise not have [its time to seal](Self::sealing_slots) within the window.
     /// A window that is too short for that in any case is left as it is, and the seal is due later.
     pub fn filling_slots(&self) -> u32 {
-        // The slot that ends the wait for an append is no longer open.
-        let afterwards =
-            self.append_patience_slots() + (self.slots_ahead() - 1) + self.sealing_slots();
         let half = self.window_slots.div_ceil(2);
-        match self.window_slots.saturating_sub(afterwards) {
+        match self.most_filling_slots() {
             0 => half,
             most => half.min(most),
         }
+    }
+
+    fn most_filling_slots(&self) -> u32 {
+        // The slot that ends the wait for an append is no longer open.
+        let afterwards =
+            self.append_patience_slots() + (self.slots_ahead() - 1) + self.quarter_slots();
+        self.window_slots.saturating_sub(afterwards)
     }
 
     /// For how many slots an append may then hold up the segment's completion. Without a limit, one
@@ -300,8 +304,25 @@ impl Profile {
     }
 
     /// A node's least time to seal, in slots that were opened after its segment became complete.
+    ///
+    /// Where a window is too short for that, a round trip to the verifiers can take longer than the
+    /// seal. So the node also gets a deadline to hear of the segment and to commit, and one more slot,
+    /// since the first may be settled at once.
     pub fn sealing_slots(&self) -> u32 {
+        if self.most_filling_slots() > 0 {
+            return self.quarter_slots();
+        }
+        let time_ms = (self.sealing_time() + self.deadline()).as_millis();
+        time_ms.div_ceil(self.slot_ms.into()) as u32 + 1
+    }
+
+    fn quarter_slots(&self) -> u32 {
         (self.window_slots / 4).max(1)
+    }
+
+    /// How long the seals themselves may take. A node takes on no more than it can seal in this time.
+    pub fn sealing_time(&self) -> Duration {
+        self.window() / 4
     }
 
     /// How long after a window its verdicts may take.

@@ -508,12 +508,33 @@ fn slots_that_were_open_when_a_segment_became_complete_make_nobody_overdue() {
     world.slots(12);
     world.assert_no_faults_but(&[]);
 
-    world.slots(timing.window_slots / 4 - 1);
+    // Three slots are for the seal, and four for the round trip.
+    world.slots(7);
     world.commit_seals(0);
     world.assert_no_faults_but(&[]);
     world.slots(1);
     world.assert_no_faults_but(&[1, 2]);
     assert!(is_overdue_in(&world, 1, 1) && is_overdue_in(&world, 2, 1));
+}
+
+/// No slot is open when a window ends, and the next one may begin at once.
+#[test]
+fn a_node_has_time_to_seal_and_to_commit_wherever_in_a_window_its_segment_becomes_complete() {
+    let timing = Profile { slot_ms: 200, deadline_ms: 1000, window_slots: 10, ..profile() };
+    let needed = timing.window() / 4 + timing.deadline();
+    for start in 0..timing.window_slots {
+        let mut world = world_timed_as(&timing);
+        world.slots(start);
+        let (sector, _) = world.save_tail();
+        world.begin_batch(sector, 1);
+        while world.stages(0) == [Stage::Filling] {
+            world.slots(1);
+        }
+        world.slots(1 + needed.div_duration_f64(timing.slot()) as u32);
+        world.seal_all_but(&[]);
+        world.windows(2);
+        world.assert_no_faults_but(&[]);
+    }
 }
 
 #[test]

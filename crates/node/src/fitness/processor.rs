@@ -7,7 +7,6 @@ use protocol::Profile;
 use seal::{Calibration, Kernel};
 
 use super::{Finding, Grade};
-use crate::seal_queue::RATION_PARTS;
 use crate::{Cores, DiskConfig};
 
 /// How long a seal is watched for. The rest of its time is worked out.
@@ -32,7 +31,7 @@ pub fn try_processor(disk: &DiskConfig, profile: &Profile, seal: &seal::Params) 
 }
 
 fn judge_sealing(profile: &Profile, seal: Duration) -> Finding {
-    let limit = profile.window() / RATION_PARTS;
+    let limit = profile.sealing_time();
     let words = format!("a seal takes {seal:.1?}, and must take less than {limit:?}");
     Finding::good("sealing", words)
         .unless(seal > limit, Grade::Unfit, "no pads could be lent, so use a faster processor")

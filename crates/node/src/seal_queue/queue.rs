@@ -18,8 +18,6 @@ use protocol::Profile;
 use super::pace::{Pace, Sample};
 use crate::Cores;
 
-/// The ledger leaves a node at least one part in this many of a window to seal a segment.
-pub const RATION_PARTS: u32 = 4;
 /// Segments wait for others only while they have more slack than this.
 const AMPLE_SLACK: f64 = 3.0;
 /// A node never plans for less slack than this, and a batch that has less gives way to nothing.
@@ -118,7 +116,7 @@ struct Begun {
 pub struct Queue<T> {
     machine: Machine,
     slot: Duration,
-    window: Duration,
+    sealing_time: Duration,
     pace: Pace,
     /// By deadline.
     waiting: Vec<Entry<T>>,
@@ -136,7 +134,7 @@ impl<T> Queue<T> {
         Self {
             machine,
             slot: profile.slot(),
-            window: profile.window(),
+            sealing_time: profile.sealing_time(),
             pace: Pace::new(profile.slot() * PACE_SLOTS),
             waiting: Vec::new(),
             begun: BTreeMap::new(),
@@ -232,7 +230,9 @@ impl<T> Queue<T> {
             let slack = |others| self.planned_slack(Widths { first, repairs: 0, others }, now);
             slack(first).max(slack(lanes)).min(LEAST_SLACK)
         };
-        let widths = (1..=lanes.min(self.waiting.len())).map(|width| (slack_after(width), width));
+        // Once time has run out, no width leaves any slack, but repairs would still add to the delay.
+        let candidates = if slack_after(1) > 0.0 { &self.waiting } else { self.dated() };
+        let widths = (1..=lanes.min(candidates.len())).map(|width| (slack_after(width), width));
         widths.max_by(|a, b| a.0.total_cmp(&b.0)).map_or(1, |(_, width)| width)
     }
 
@@ -457,14 +457,14 @@ impl<T> Queue<T> {
         let begun: usize = self.dated_batches().map(|(_, it)| it.dated).sum();
         let has_repairs = self.dated().len() < self.waiting.len()
             || self.begun.values().any(|it| it.dated < it.segments);
-        let time = self.window / RATION_PARTS;
+        let time = self.sealing_time;
         let for_repairs = if has_repairs { time / REPAIR_PARTS as u32 } else { Duration::ZERO };
         most.min(begun + self.fitting(seal, time - for_repairs, &ahead_s, most))
     }
 
     /// The same, if nothing were being sealed.
     pub(crate) fn idle_ration(&self, seal: &seal::Params, most: usize) -> usize {
-        self.fitting(seal, self.window / RATION_PARTS, &[], most)
+        self.fitting(seal, self.sealing_time, &[], most)
     }
 
     /// How many segments can be sealed in this time, behind batches with so many CPU seconds left.
@@ -472,7 +472,7 @@ impl<T> Queue<T> {
         let Machine { cores, cost, .. } = self.machine;
         let slowdown = self.pace.slowdown();
         // An idle node's sample is a small part of a seal, so one bad one must not stop all uploads.
-        let quarter_s = (self.window / RATION_PARTS).as_secs_f64();
+        let quarter_s = self.sealing_time.as_secs_f64();
         let is_quick_enough = |lone_s: &f64| {
             *lone_s <= quarter_s
                 && lone_s * self.pace.lasting_slowdown() <= quarter_s * LONE_SEAL_QUARTERS

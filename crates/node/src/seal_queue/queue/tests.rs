@@ -97,6 +97,13 @@ fn a_node_is_short_of_time_once_some_round_of_batches_could_not_take_half_as_lon
 }
 
 #[test]
+fn a_tail_whose_time_has_run_out_shares_its_batch_with_no_repair() {
+    let mut bench = Bench::with(1.0, [5, 5]);
+    bench.add_repairs(14);
+    assert_eq!(bench.at(5).start(), [5, 5]);
+}
+
+#[test]
 fn a_machine_that_has_just_become_busy_ends_the_wait() {
     let mut bench = Bench::with(4.0, [50]);
     assert!(!bench.queue.needs_probe(&SEAL, true, bench.now));
