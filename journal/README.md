@@ -38,7 +38,6 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open, at least in part:
 
-- [A rollback of the verifiers by a moment goes unnoticed](no-rollback.md#limits)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
@@ -117,6 +116,7 @@ These are fixed, or went with the code that had them:
 - [A change of metadata undid an upload or a deletion](bug-self-copy-undoes-a-write.md)
 - [Requests that a gateway refused while it could not serve were not in the access log](bug-refusals-not-logged.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
+- [A short rollback went unnoticed](bug-short-rollback-unnoticed.md)
 - [After a restore, a replaced gateway served old versions and could lose its successor's writes](bug-standby-after-a-restore.md)
 - [Read-only mode served an empty or half-rebuilt catalogue as if it were whole](bug-read-only-unfinished-catalogue.md)
 - [After a restore, a node that had moved never told the ledger again](bug-moved-node-after-a-restore.md)

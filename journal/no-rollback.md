@@ -37,7 +37,7 @@ They now always wait for 2f+1 attestations, which adds one message delay between
 
 ## Witnesses
 
-Verifiers that are all rolled back agree with each other, so only someone else can tell them. Nodes and gateways now hold [a mark](../docs/protocol.md#witnesses), the network's signature on a recent block.
+Verifiers that are all rolled back agree with each other, so only someone else can tell them. Nodes and gateways hold [marks](../docs/protocol.md#witnesses). In this first design, [since replaced](bug-short-rollback-unnoticed.md), a mark was the network's signature on a recent block.
 
 | choice | why |
 |---|---|
@@ -64,9 +64,6 @@ Nothing was refused or answered wrongly. The machine was short of CPU, so 6 to 1
 
 ## Limits
 
-- A snapshot that is newer than every mark is not noticed. Marks are up to a second and a slot old. Closing that would put a round of signatures and a write on the nodes before every receipt.
-  We first took this for a harmless limit. It is an open bug: an independent check put all four verifiers back by 0.5 s under load, six times. Five went unnoticed, and 15 of 1,186 listed versions were gone after the next rebuild, with no error. `a_write_is_witnessed_before_it_is_acknowledged` is expected to fail.
-  No fix has been tried. One idea needs no further round: a batch's certificate is itself the network's signature, so a gateway or a node could show it as a mark, and a verifier whose ledger lacks that batch would stop.
-- One node's reply is enough to start. If the only nodes in reach have lost their marks or lie, the verifiers answer until another witness calls. So they do if those nodes were rolled back with them: in one trial a gateway acknowledged 183 writes on such a fork, which the way back discards.
+- Marks lagged receipts, and a gateway believed verifiers that had not seen its mark. Both lost acknowledged writes, and [both are fixed](bug-short-rollback-unnoticed.md). That page has the limit that remains.
 - If more than f verifiers are rolled back but not all, they fetch the missing blocks, but [cannot know how they voted](never-vote-twice.md), and the ledger stays halted until their latest folders return.
 - The local backup has not been timed at full size, where it is 13 GB on the disk that votes are synced to.

@@ -87,8 +87,6 @@ const CALLS: &[fn(&[u8])] = &[
     question::<TailsOf>,
     question::<BatchesOf>,
     question::<DataRootsOf>,
-    call::<CertifyMark>,
-    call::<Testify>,
     call::<RecallMark>,
 ];
 

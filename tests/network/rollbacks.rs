@@ -1,15 +1,16 @@
-//! Verifiers that are all put back from snapshots, keys and all, learn of it from the nodes.
+//! Verifiers that are all put back from snapshots, keys and all, learn of it from nodes and gateways.
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{LogWitness, NoAnswer};
 use futures::future::join_all;
 use protocol::calls::question::Now;
-use protocol::calls::witness::{LogMark, Testify};
-use protocol::{Certified, Committee};
-use rig::{BUCKET, PATIENCE, Process, Rig, random_bytes, wait_for, wait_for_some};
+use protocol::calls::witness::LogMark;
+use protocol::{Committee, SecretKey, Signed};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::backups::hurry_checkpoints;
 use crate::damage::three_nodes;
@@ -59,8 +60,15 @@ pub(crate) async fn wait_until_the_loss_is_reported(rig: &Rig) {
     wait_for("the verifiers to report the loss", says_so).await;
 }
 
-fn mark_of(rig: &Rig, witness: &Process) -> Option<Certified<LogMark>> {
-    LogWitness::open(&witness.data_dir, &rig.network().genesis().key).held()
+/// The marks on a witness's disk, in the order of the verifiers.
+fn marks_of(rig: &Rig, witness: &Process) -> Vec<Signed<LogMark>> {
+    let kept = LogWitness::open(&witness.data_dir, &rig.network().genesis().key);
+    rig.verifiers().iter().filter_map(|verifier| kept.mark_of(verifier.id)).collect()
+}
+
+/// How many verifiers this witness could show a rollback to this height.
+fn marks_above(rig: &Rig, witness: &Process, height: u64) -> usize {
+    marks_of(rig, witness).iter().filter(|mark| mark.statement.height > height).count()
 }
 
 /// Leaves the verifiers and the gateway stopped, with snapshots from before what was acknowledged.
@@ -69,8 +77,7 @@ async fn roll_back(rig: &Rig) -> Acknowledged {
     copy_aside(rig, &EVERYTHING, "snapshot").await;
     let height = rig.verifiers()[0].metric("verifier_height").await as u64;
     for witness in rig.nodes().iter().chain(&rig.gateways()) {
-        let is_later =
-            async || mark_of(rig, witness).is_some_and(|it| it.statement.height > height);
+        let is_later = async || marks_above(rig, witness, height) == rig.verifiers().len();
         wait_for("a mark from after the snapshots", is_later).await;
     }
     let acknowledged = Acknowledged::then_crash(rig).await;
@@ -110,7 +117,7 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
     let rig = three_nodes().start().await;
     let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
     join_all(nodes.iter().map(Process::kill)).await;
-    let witnessed = mark_of(&rig, &nodes[0]).unwrap();
+    let witnessed = marks_of(&rig, &nodes[0]);
     join_all(verifiers.iter().map(Process::restart)).await;
     let waits = async || {
         assert!(rig.network().ask(&Now, BRIEFLY).await.is_err(), "they answered unwitnessed");
@@ -121,7 +128,7 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
     verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
     hurry_checkpoints(&rig, |_| ()).await;
     for verifier in &verifiers {
-        let height = witnessed.statement.height as f64;
+        let height = witnessed.iter().map(|mark| mark.statement.height).max().unwrap() as f64;
         wait_for("a fork", async || verifier.metric("verifier_height").await > height).await;
     }
 
@@ -129,7 +136,7 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
     let stops = |verifier: &Process| verifier.log().matches("the ledger has forked").count();
     let have_stopped = async || verifiers.iter().all(|it| it.pid().is_none() && stops(it) > 0);
     wait_for("the verifiers to stop", have_stopped).await;
-    assert_eq!(mark_of(&rig, &nodes[0]), Some(witnessed));
+    assert_eq!(marks_of(&rig, &nodes[0]), witnessed);
     assert_receipts_read(&rig, &acknowledged).await;
 
     // They remember it without the witness.
@@ -144,19 +151,28 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
 async fn a_forged_or_stale_mark_stops_no_verifier() {
     let rig = three_nodes().start().await;
     let (network, node) = (rig.network(), &rig.nodes()[0]);
-    let stale = wait_for_some("a mark", async || mark_of(&rig, node)).await;
-    wait_for("a later mark", async || mark_of(&rig, node).is_some_and(|it| it != stale)).await;
-    let LogMark { height, block } = stale.statement;
-    let forged = [(height, [7; 32]), (height + 1, block), (u64::MAX, block), (0, block)]
-        .map(|(height, block)| Certified { statement: LogMark { height, block }, ..stale.clone() });
+    let verifiers = &network.genesis().committee.verifiers;
+    wait_for("marks", async || marks_of(&rig, node).len() == verifiers.len()).await;
 
-    for verifier in &network.genesis().committee.verifiers {
-        let show = async |mark: &Certified<LogMark>| {
-            let call = Testify(Some(mark.clone()));
-            network.client().call(&verifier.peer, &call, PATIENCE).await.unwrap()
+    for stale in marks_of(&rig, node) {
+        let peer = &verifiers.iter().find(|it| it.peer.key == stale.author).unwrap().peer;
+        let show = async |mark: &Signed<LogMark>| {
+            let cookies =
+                net::Cookies { sent: codec::encode(&vec![mark]), received: <_>::default() };
+            let cookies = Arc::new(cookies);
+            let client = network.client().with_cookies(cookies.clone());
+            client.call(peer, &Now, PATIENCE).await.unwrap();
+            codec::decode::<Signed<LogMark>>(cookies.received.get().unwrap()).unwrap()
         };
-        join_all(forged.iter().map(show)).await;
-        let is_newer = async || show(&stale).await.is_some_and(|it| it.statement.height > height);
+        let LogMark { height, block, run } = stale.statement;
+        for (height, block) in
+            [(height, [7; 32]), (height + 1, block), (u64::MAX, block), (0, block)]
+        {
+            let statement = LogMark { height, block, run };
+            show(&Signed { statement, ..stale.clone() }).await;
+            show(&Signed::new(statement, &network.genesis().key, &SecretKey::generate())).await;
+        }
+        let is_newer = async || show(&stale).await.statement.height > height;
         wait_for("a newer mark in exchange", is_newer).await;
     }
     rig.save("file", &random_bytes(1000)).await;
@@ -181,19 +197,58 @@ async fn one_verifier_that_is_rolled_back_rejoins_the_others_even_with_no_node_i
     assert!(verifiers[0].metric("verifier_confirmed_height").await >= height);
 }
 
-/// An open bug: verifiers that are put back to just before a receipt are contradicted by no mark, and
-/// the write is lost. See `journal/no-rollback.md`.
 #[tokio::test]
-#[should_panic(expected = "no witness could show a rollback")]
 async fn a_write_is_witnessed_before_it_is_acknowledged() {
     let rig = three_nodes().start().await;
-    let key = rig.network().genesis().key;
+    let quorum = rig.network().genesis().committee.quorum();
     for number in 0..50 {
         let before = rig.verifiers()[0].metric("verifier_height").await as u64;
         rig.save(&number.to_string(), &random_bytes(1000)).await;
-        let witnesses = rig.nodes().into_iter().chain(rig.gateways());
-        let marks = witnesses.filter_map(|it| LogWitness::open(&it.data_dir, &key).held());
-        let witnessed = marks.map(|mark| mark.statement.height).max();
-        assert!(witnessed > Some(before), "no witness could show a rollback to block {before}");
+        let witnessed = marks_above(&rig, &rig.gateways()[0], before);
+        assert!(witnessed >= quorum, "no witness could show a rollback to block {before}");
     }
+}
+
+#[tokio::test]
+async fn a_gateway_acknowledges_nothing_on_a_fork_that_the_nodes_were_rolled_back_into() {
+    assert_the_last_gateway_stops_a_fork(three_nodes().start().await).await;
+}
+
+#[tokio::test]
+async fn nor_does_another_gateway_on_its_catalogue() {
+    assert_the_last_gateway_stops_a_fork(Setup { gateways: 2, ..three_nodes() }.start().await)
+        .await;
+}
+
+async fn assert_the_last_gateway_stops_a_fork(rig: Rig) {
+    join_all(rig.gateways()[1..].iter().map(Process::stop)).await;
+    let (verifiers, nodes, gateway) = (rig.verifiers(), rig.nodes(), &rig.gateways()[0]);
+    copy_aside(&rig, &EVERYTHING, "snapshot").await;
+    rig.wait_for_gateway().await;
+    let bytes = random_bytes(1000);
+    let receipt = rig.save("last", &bytes).await;
+    join_all(verifiers.iter().chain(&nodes).chain([gateway]).map(Process::kill)).await;
+    let witnessed = marks_of(&rig, gateway);
+    swap(&rig, &EVERYTHING, "latest", "snapshot");
+    nodes.iter().for_each(|node| fs::remove_file(node.data_dir.join("log-mark.json")).unwrap());
+    join_all(verifiers.iter().chain(&nodes[..1]).map(Process::restart)).await;
+    let height = witnessed.iter().map(|mark| mark.statement.height).max().unwrap() as f64;
+    for verifier in &verifiers {
+        wait_for("a fork", async || verifier.metric("verifier_height").await > height).await;
+    }
+
+    let last = rig.gateways().len() - 1;
+    rig.gateways()[last].restart().await;
+    let has_stopped = |it: &&Process| it.pid().is_none() && it.log().contains("has forked");
+    let quorum = rig.network().genesis().committee.quorum();
+    let have_stopped = async || {
+        let put =
+            tokio::time::timeout(BRIEFLY, rig.s3_at(last).put(BUCKET, "new", bytes.clone())).await;
+        assert!(!put.is_ok_and(|put| put.is_ok()), "a write was acknowledged on the fork");
+        verifiers.iter().filter(has_stopped).count() >= quorum
+    };
+    wait_for("the receipt's signers to stop", have_stopped).await;
+    join_all(nodes[1..].iter().map(Process::restart)).await;
+    let reads = async || rig.read_by_receipt(&receipt).await.is_ok_and(|read| read == bytes);
+    wait_for("the receipt to read", reads).await;
 }

@@ -22,6 +22,7 @@ mod gaps;
 mod intents;
 mod link;
 mod listing;
+mod log_marks;
 mod marks;
 mod pages;
 mod postgres;

@@ -16,7 +16,9 @@ CREATE TABLE head (
     -- The gateways use no leeway that the ledger granted before this tick.
     leeway_floor INTEGER NOT NULL DEFAULT 0,
     -- Buckets, settings and tags from before this serial are in doubt: see doubts.rs.
-    doubted_below INTEGER NOT NULL DEFAULT 0
+    doubted_below INTEGER NOT NULL DEFAULT 0,
+    -- See log_marks.rs.
+    log_marks BLOB
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 

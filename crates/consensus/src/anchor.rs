@@ -36,6 +36,11 @@ impl Anchor {
         self.height
     }
 
+    /// What the next block must name as its parent.
+    pub fn digest(&self) -> [u8; 32] {
+        self.digest
+    }
+
     /// Whether no handover lies between the two.
     pub fn is_on_one_chain_with(&self, other: &Self) -> bool {
         self.membership.era == other.membership.era

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use archive::Archive;
 use catalogue::{Catalogue, RunId};
-use client::{LogWitness, Network, NodeDirectory};
+use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
 use s3::{AccessLog, Server, tls};
@@ -135,8 +135,8 @@ async fn serve(
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));
-    let witness = Arc::new(LogWitness::open(&config.data_dir, &network.genesis().key));
-    jobs.spawn("witness", witness.follow(network.clone()));
+    let witness = network.witness_in(&config.data_dir);
+    jobs.spawn("witness", witness.clone().follow(network.clone()));
 
     let join = || async {
         let catalogue = Catalogue::open(config.site()).await?;
@@ -182,6 +182,9 @@ async fn serve(
 
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
+    }
+    if !config.is_alone() {
+        store.share_marks(&witness);
     }
     let why = tokio::select! {
         why = store.serve(&mut jobs, config.witness(&owner), || server.open(store.clone())) => why,

@@ -15,7 +15,7 @@ use crate::error::unreachable;
 use crate::pool::{Pool, Sender};
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::wire::{self, BodyError};
-use crate::{Error, Refusal, Transport};
+use crate::{Cookies, Error, Refusal, Transport, cookie};
 
 /// Calls peers under one key. Clones share their connections.
 ///
@@ -27,6 +27,7 @@ pub struct Client {
     max_reply_bytes: usize,
     /// Set only in the clone that makes one patient call.
     progress: Option<Progress>,
+    cookies: Option<Arc<Cookies>>,
     transport: Option<Arc<dyn Transport>>,
 }
 
@@ -64,7 +65,7 @@ impl Client {
     /// A client that others will know by this key.
     pub fn new(key: &SecretKey) -> Self {
         let pool = Arc::new(Pool::new(key));
-        Self { pool, max_reply_bytes: usize::MAX, progress: None, transport: None }
+        Self { pool, max_reply_bytes: usize::MAX, progress: None, cookies: None, transport: None }
     }
 
     /// A client that opens no connection.
@@ -83,6 +84,12 @@ impl Client {
     #[must_use]
     pub fn reading_at_most(&self, max_reply_bytes: usize) -> Self {
         Self { max_reply_bytes, ..self.clone() }
+    }
+
+    /// A clone for one call, which exchanges cookies with the server.
+    #[must_use]
+    pub fn with_cookies(&self, cookies: Arc<Cookies>) -> Self {
+        Self { cookies: Some(cookies), ..self.clone() }
     }
 
     /// Makes a call, delivering it at most once. `timeout` covers dialling too.
@@ -167,6 +174,9 @@ impl Client {
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();
         let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
+        if let Some(cookies) = &self.cookies {
+            cookie::write(request.headers_mut(), &cookies.sent);
+        }
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
             let Sender { mut requests, inflow } =
@@ -178,6 +188,11 @@ impl Client {
             match sent.map_err(|_| Error::TimedOut)? {
                 Ok(response) => {
                     crate::traffic::count_sent(body_bytes);
+                    if let Some(cookies) = &self.cookies
+                        && let Some(cookie) = cookie::read(response.headers())
+                    {
+                        cookies.received.get_or_init(|| cookie);
+                    }
                     let reply = read_reply(response, max_bytes, self.progress.as_ref());
                     let reply = time::timeout(time_left(), reply).await;
                     let reply = reply.map_err(|_| Error::TimedOut)?;

@@ -54,6 +54,9 @@ pub enum Refusal {
     /// The request took too long to arrive.
     #[error("the request arrived too slowly")]
     TooSlow = 408,
+    /// The server does not accept the call's cookie.
+    #[error("the peer lacks what it told this caller before")]
+    CookieRejected = 412,
     /// The request is longer than the call allows.
     #[error("the request is too large")]
     TooLarge = 413,
@@ -69,7 +72,7 @@ impl Refusal {
 
     pub(crate) fn from_status(status: StatusCode) -> Option<Self> {
         use Refusal::*;
-        [Malformed, Forbidden, UnknownCall, TooSlow, TooLarge, Busy]
+        [Malformed, Forbidden, UnknownCall, TooSlow, CookieRejected, TooLarge, Busy]
             .into_iter()
             .find(|refusal| refusal.status() == status)
     }

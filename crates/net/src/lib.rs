@@ -29,6 +29,7 @@
 
 mod budget;
 mod client;
+mod cookie;
 mod error;
 mod inflow;
 mod limits;
@@ -49,6 +50,7 @@ mod uplink;
 mod wire;
 
 pub use client::{Client, Encoded, Stamped};
+pub use cookie::{CookieIssuer, Cookies};
 pub use error::{Error, Refusal};
 pub use limits::Limits;
 pub use progress::{Patience, Progress};

@@ -2,13 +2,14 @@
 
 use std::collections::HashMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use codec::Malformed;
 use futures::future::{BoxFuture, FutureExt};
 use protocol::{Call, Lane, PublicKey};
 use tokio::runtime::Handle;
 
-use crate::Principal;
+use crate::{CookieIssuer, Principal};
 
 /// An async function from the role's state, the caller and a call to that call's reply.
 ///
@@ -46,6 +47,7 @@ pub(crate) struct Routes {
     trusted: Option<KeyTest>,
     known: Option<KeyTest>,
     pacing: Option<Pacing>,
+    pub(crate) cookies: Option<Arc<dyn CookieIssuer>>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
     trusted_runtime: Option<Handle>,
@@ -125,6 +127,12 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         share: impl Fn(PublicKey, usize) -> Option<Principal> + Send + Sync + 'static,
     ) -> Self {
         self.routes.pacing = Some(Box::new(share));
+        self
+    }
+
+    /// Checks the cookie of each call that has one, and gives its reply another.
+    pub fn cookies(mut self, issuer: Arc<dyn CookieIssuer>) -> Self {
+        self.routes.cookies = Some(issuer);
         self
     }
 

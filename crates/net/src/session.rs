@@ -24,7 +24,7 @@ use crate::progress::{Outgoing, Patience, Progress};
 use crate::router::Routes;
 use crate::uplink::{PACER, PacedReply, PacedSocket, Pacer};
 use crate::wire::{self, BodyError};
-use crate::{Limits, Refusal};
+use crate::{CookieIssuer, Limits, Refusal, cookie};
 
 /// Callers watch their own connections closely. A server only clears away those who vanished.
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
@@ -119,7 +119,9 @@ impl Session {
     ) -> Result<Response<Outgoing>, Infallible> {
         let progress = Progress::default();
         let mut call = self.charge();
-        let reply = self.answer(request, &mut call).await;
+        let cookie = self.service.routes.cookies.as_deref().zip(cookie::read(request.headers()));
+        let issuer = cookie.as_ref().map(|&(issuer, _)| issuer);
+        let reply = self.answer(request, cookie, &mut call).await;
         let held = reply.map(|reply| self.hold(reply, call, progress.clone()));
         let (status, body) = match held {
             Ok(Some(reply)) => (StatusCode::OK, reply),
@@ -130,12 +132,16 @@ impl Session {
         crate::traffic::count_sent(body.len());
         let mut response = Response::new(Outgoing { rest: body, progress: Some(progress) });
         *response.status_mut() = status;
+        if let Some(cookie) = issuer.and_then(CookieIssuer::issue) {
+            cookie::write(response.headers_mut(), &cookie);
+        }
         Ok(response)
     }
 
     async fn answer(
         &self,
         request: Request<Incoming>,
+        cookie: Option<(&dyn CookieIssuer, Vec<u8>)>,
         call: &mut Charge,
     ) -> Result<Vec<u8>, Refusal> {
         self.meter.recognise(|| self.service.routes.knows(&self.caller));
@@ -149,6 +155,11 @@ impl Session {
         let mut charge = self.charge();
         let body = self.receive(request.into_body(), route.max_request_bytes, &mut charge).await?;
         self.meter.admit_call().await;
+        if let Some((issuer, cookie)) = cookie
+            && !issuer.accepts(self.caller, cookie).await
+        {
+            return Err(Refusal::CookieRejected);
+        }
         let reply = (route.start)(self.caller, self.from, &body).map_err(|_| Refusal::Malformed)?;
         drop(body);
         Ok(reply.await)

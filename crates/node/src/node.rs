@@ -122,7 +122,7 @@ impl Node {
             reads: Reads::new(cores),
             wounds: Mutex::default(),
             standby: watch::Sender::default(),
-            witness: LogWitness::open(&config.data_dir, &network.genesis().key).into(),
+            witness: network.witness_in(&config.data_dir),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),

@@ -93,7 +93,9 @@ impl Node {
                 let claimed = node.claim_uplink_for_roots(caller, call.replica);
                 claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
             })
-            .route::<RecallMark>(|node: Arc<Self>, _, _| async move { node.witness.held() })
+            .route::<RecallMark>(|node: Arc<Self>, caller, _| async move {
+                node.witness.mark_of(caller)
+            })
             .route::<GetTraffic>(|node: Arc<Self>, _, _| async move { *lock(&node.traffic) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),

@@ -35,6 +35,15 @@ macro_rules! repeat {
 }
 
 impl Store {
+    /// Keeps the verifiers' marks in the catalogue too, so that any gateway on it can show them.
+    pub fn share_marks(&self, witness: &client::LogWitness) {
+        let catalogue = Arc::downgrade(&self.handles.catalogue);
+        witness.share_through(move |held, replaced| {
+            let catalogue = catalogue.upgrade();
+            Box::pin(async move { catalogue?.pool_log_marks(held, replaced).await.ok() })
+        });
+    }
+
     /// Catches up, and then serves until this run must end. It returns why, and a new run must then
     /// start from a new catalogue connection. `open` is called once requests may be answered.
     pub async fn serve(

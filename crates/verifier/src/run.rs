@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
 use crate::state::Watermark;
-use crate::witnesses::{self, Witnesses};
+use crate::witnesses::Witnesses;
 use crate::workers::{Workers, threads};
 use crate::{Config, Error, execute, inspect, prove, serve};
 
@@ -76,7 +76,6 @@ pub async fn run(config: Config) -> Result<(), Error> {
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("gauges", update_network_gauges(shared.clone()));
     jobs.spawn("directory", remember_nodes(shared.clone()));
-    jobs.spawn("marks", witnesses::keep_certifying(shared.clone()));
     jobs.spawn("follow", shared.network.clone().follow());
     inspect::start(&shared, &config, &mut jobs);
     {

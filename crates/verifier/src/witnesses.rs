@@ -1,15 +1,17 @@
 //! Checks our log against the marks that nodes and gateways hold.
 //!
 //! If 2f+1 verifiers are put back to older copies of `secrets_dir`, nothing of their own tells them. So
-//! they keep signing marks on the log for others to hold. A verifier answers nothing below a mark that
-//! it has been shown, and stops if it has another block at that height.
+//! each signs a mark on every block that it answers from, for those whom it answers to hold. A verifier
+//! answers nothing below a mark of its own, and stops if it has another block at that height.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use client::Network;
 use consensus::{Anchor, Handle};
 use daemon::{FileError, blocking, lock};
 use futures::StreamExt;
@@ -17,7 +19,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::calls::verifier::CertifyCommittee;
 use protocol::calls::witness::{LogMark, RecallMark};
-use protocol::{Certified, NetworkKey, Peer, PublicKey};
+use protocol::{NetworkKey, Peer, PublicKey, Signed};
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
@@ -25,19 +27,19 @@ use crate::Error;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
-const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// How many nodes a starting verifier asks. It waits for two thirds of them.
 const SAMPLE_NODES: usize = 32;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 const SAMPLE_PAUSE: Duration = Duration::from_millis(500);
+/// A running gateway calls each verifier at least this often while it gets no answer.
+const GATEWAYS_CALL_WITHIN: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The lowest are kept, since those are checked first. Witnesses show the others again.
 const MAX_UNCHECKED: usize = 64;
-/// A running verifier holds its answers back for a mark at most this often. Otherwise a liar could
-/// silence the slowest honest verifier, by showing it a mark on every newest block.
-const HOLD_BACK_INTERVAL: Duration = Duration::from_secs(10);
+/// So many of our latest marks are recognized without a look at the signature or the log.
+const RECENT_MARKS: usize = 4096;
 
-type Mark = Certified<LogMark>;
+type Mark = Signed<LogMark>;
 
 pub(crate) struct Witnesses {
     file: PathBuf,
@@ -47,9 +49,9 @@ pub(crate) struct Witnesses {
     writing: tokio::sync::Mutex<()>,
     added: Notify,
     height: AtomicU64,
-    held_back_at: Mutex<Option<Instant>>,
-    /// The last mark that we have had certified.
-    latest: Mutex<Option<Mark>>,
+    run: u64,
+    /// The last marks that we have signed, lowest first.
+    recent: Mutex<VecDeque<Mark>>,
 }
 
 impl Witnesses {
@@ -68,8 +70,8 @@ impl Witnesses {
             unchecked: marks.into(),
             writing: <_>::default(),
             added: Notify::new(),
-            held_back_at: Mutex::default(),
-            latest: Mutex::default(),
+            run: rand::random(),
+            recent: Mutex::default(),
         })
     }
 
@@ -78,9 +80,27 @@ impl Witnesses {
         self.height.load(Ordering::Relaxed)
     }
 
-    /// The mark to give to witnesses.
+    /// Signs a mark on a block that we are about to answer from.
+    pub(crate) fn sign(&self, block: &Anchor, network: &Network) {
+        let mark = LogMark { height: block.height(), block: block.digest(), run: self.run };
+        let mark = Signed::new(mark, &network.genesis().key, network.key());
+        let mut recent = lock(&self.recent);
+        if recent.len() == RECENT_MARKS {
+            recent.pop_front();
+        }
+        recent.push_back(mark);
+    }
+
+    /// A mark that covers every answer so far.
     pub(crate) fn latest(&self) -> Option<Mark> {
-        lock(&self.latest).clone()
+        lock(&self.recent).back().cloned()
+    }
+
+    /// Whether this is one of our latest marks.
+    pub(crate) fn is_recent(&self, mark: &Mark) -> bool {
+        let recent = lock(&self.recent);
+        let place = recent.binary_search_by_key(&mark.statement.height, |it| it.statement.height);
+        place.is_ok_and(|place| recent[place] == *mark)
     }
 
     /// Waits until there may be more to check. Safe to cancel.
@@ -102,16 +122,18 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Takes in a genuine mark.
-    fn add(&self, witness: PublicKey, mark: Mark) {
+    /// Takes in a genuine mark, and says whether it is new.
+    fn add(&self, witness: PublicKey, mark: Mark) -> bool {
         let (mut unchecked, height) = (lock(&self.unchecked), mark.statement.height);
         let place = unchecked.partition_point(|it| it.statement.height < height);
-        if place < MAX_UNCHECKED && !unchecked.contains(&mark) {
+        let is_new = place < MAX_UNCHECKED && !unchecked.contains(&mark);
+        if is_new {
             tracing::info!(%witness, height, "a witness has shown a mark that is yet to be checked");
             unchecked.insert(place, mark);
             unchecked.truncate(MAX_UNCHECKED);
             self.added.notify_one();
         }
+        is_new
     }
 
     async fn save(&self) -> Result<(), FileError> {
@@ -126,6 +148,20 @@ impl Witnesses {
 /// Returns once we have heard from a witness, or from verifiers who have. Until then we could have
 /// been rolled back, and must neither vote nor answer.
 pub(crate) async fn consult(shared: &Shared) {
+    tokio::join!(consult_nodes(shared), await_gateways(shared));
+}
+
+/// Gateways have the latest marks, and no address at which to ask them.
+async fn await_gateways(shared: &Shared) {
+    let needless = async {
+        while !(shared.directory.listing().nodes.is_empty() || peers_are_answering(shared).await) {
+            tokio::time::sleep(SAMPLE_PAUSE).await;
+        }
+    };
+    _ = tokio::time::timeout(GATEWAYS_CALL_WITHIN, needless).await;
+}
+
+async fn consult_nodes(shared: &Shared) {
     let mut warned = Instant::now();
     while !(ask_nodes(shared).await
         || shared.witnesses.height() > shared.watermark.height()
@@ -157,11 +193,10 @@ async fn ask_nodes(shared: &Shared) -> bool {
         // A node that has yet to be upgraded holds no mark.
         is_heard |= matches!(reply, Ok(_) | Err(net::Error::Refused(net::Refusal::UnknownCall)));
         if let Ok(Some(mark)) = reply
-            && is_genuine(shared, &mark).await
+            && is_ours(shared, &mark)
         {
             awaited -= 1;
-            hold_back_until(shared, mark.statement.height);
-            shared.witnesses.add(witness, mark);
+            hear(shared, witness, mark).await;
         }
     }
     is_heard
@@ -175,56 +210,29 @@ async fn peers_are_answering(shared: &Shared) -> bool {
     replies.into_iter().flatten().flatten().count() >= committee.one_honest()
 }
 
-/// Takes a mark that anyone has shown us, and says whether it is on our log or too old to tell.
+/// Takes a mark that anyone has shown us, and says whether we may answer them: it is on our log, too old
+/// to tell, or no mark of ours.
 pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> bool {
-    let (witnesses, LogMark { height, block }) = (&shared.witnesses, mark.statement);
+    let (witnesses, LogMark { height, block, .. }) = (&shared.witnesses, mark.statement);
+    if !is_ours(shared, &mark) {
+        return true;
+    }
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
     {
         return true;
     }
-    let is_known = lock(&witnesses.unchecked).contains(&mark);
-    if !is_known && !is_genuine(shared, &mark).await {
-        return false;
-    }
-    witnesses.add(witness, mark);
-    let holds_back = {
-        let mut last = lock(&witnesses.held_back_at);
-        let is_due = height > witnesses.height()
-            && last.is_none_or(|last| last.elapsed() > HOLD_BACK_INTERVAL);
-        is_due.then(|| *last = Some(Instant::now())).is_some()
-    };
-    if holds_back {
-        hold_back_until(shared, height);
-        if let Err(error) = witnesses.save().await {
-            tracing::warn!(%error, "cannot keep a witness's mark");
-        }
+    witnesses.height.fetch_max(height, Ordering::Relaxed);
+    shared.metrics.witnessed_height.set(witnesses.height() as i64);
+    if witnesses.add(witness, mark)
+        && height > shared.watermark.height()
+        && let Err(error) = witnesses.save().await
+    {
+        tracing::warn!(%error, "cannot keep a witness's mark");
     }
     false
 }
 
-fn hold_back_until(shared: &Shared, height: u64) {
-    shared.witnesses.height.fetch_max(height, Ordering::Relaxed);
-    shared.metrics.witnessed_height.set(shared.witnesses.height() as i64);
-}
-
-async fn is_genuine(shared: &Shared, mark: &Mark) -> bool {
-    let (mark, key) = (mark.clone(), shared.network.genesis().key);
-    shared.workers.answers.run(move || mark.is_genuine(&key)).await
-}
-
-/// Has the latest block certified at intervals, and never returns.
-pub(crate) async fn keep_certifying(shared: Arc<Shared>) {
-    loop {
-        tokio::time::sleep(MARK_INTERVAL).await;
-        let certified_height = shared.witnesses.latest().map_or(0, |mark| mark.statement.height);
-        if let Some(head) = shared.level_head()
-            && let height = head.ledger.height()
-            && height > certified_height
-            && let Some(block) = head.block_digest(height).await
-            && let Ok(mark) = shared.network.certify_mark(LogMark { height, block }).await
-        {
-            *lock(&shared.witnesses.latest) = Some(mark);
-        }
-    }
+fn is_ours(Shared { network, .. }: &Shared, mark: &Mark) -> bool {
+    mark.author == network.key().public() && mark.is_genuine(&network.genesis().key)
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{Network, NoAnswer};
 
 /// Longer than a verifier waits for an answer before it replies that it has none.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const LEAST_BYTES_PER_S: u32 = 16 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(800);
@@ -97,12 +97,23 @@ impl Network {
         all
     }
 
-    async fn call_verifier<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, net::Error> {
-        let Some(progress) = &self.1 else {
-            return self.client().call(peer, call, CALL_TIMEOUT).await;
+    /// Calls one verifier, as a witness if we are one.
+    pub async fn call_verifier<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &C,
+    ) -> Result<C::Reply, net::Error> {
+        let through = |client: net::Client| async move {
+            let Some(progress) = &self.1 else {
+                return client.call(peer, call, CALL_TIMEOUT).await;
+            };
+            let patience = Patience { silence: CALL_TIMEOUT, least_bytes_per_s: LEAST_BYTES_PER_S };
+            client.call_patiently(peer, &Encoded::new(call), patience, progress).await
         };
-        let patience = Patience { silence: CALL_TIMEOUT, least_bytes_per_s: LEAST_BYTES_PER_S };
-        self.client().call_patiently(peer, &Encoded::new(call), patience, progress).await
+        match self.0.witness.get() {
+            Some(log) => log.witness(peer.key, |it| through(self.client().with_cookies(it))).await,
+            None => through(self.client().clone()).await,
+        }
     }
 
     /// The pause counts from the start of a call, so a long wait is followed at once by the next.

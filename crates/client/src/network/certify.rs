@@ -3,10 +3,8 @@
 use protocol::calls::question::FateOf;
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::{Certify, CertifyFates, Endorsed, Fates, Refused};
-use protocol::calls::witness::{CertifyMark, LogMark};
 use protocol::{Certified, Contents, PlacedBatch, ReplicaId, Saved, SectorId, Statement};
 
-use super::canvass::CALL_TIMEOUT;
 use super::{Network, NoAnswer};
 
 /// Why there is no certificate.
@@ -39,24 +37,27 @@ impl Network {
         segments: u32,
     ) -> Result<Certified<Saved>, CertifyError> {
         let call = Certify { sector, segments };
-        let settled = self.canvass(&call, self.patience(), |heard, newest| match newest {
-            Ok(Endorsed { statement, .. }) => {
-                // The network has signed many statements, and a liar could replay its shares.
-                if statement.sector != sector
-                    || statement.data_root().is_none()
-                    || statement.segments() < segments
-                {
-                    return None;
+        let settled = || {
+            self.canvass(&call, self.patience(), |heard, newest| match newest {
+                Ok(Endorsed { statement, .. }) => {
+                    // The network has signed many statements, and a liar could replay its shares.
+                    if statement.sector != sector
+                        || statement.data_root().is_none()
+                        || statement.segments() < segments
+                    {
+                        return None;
+                    }
+                    let same =
+                        heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
+                    self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
                 }
-                let same = heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
-                self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
-            }
-            Err(Refused) => {
-                let refusing = heard.one_each(Result::is_err).count();
-                (refusing >= heard.committee.one_honest()).then_some(Err(Refused))
-            }
-        });
-        Ok(settled.await??)
+                Err(Refused) => {
+                    let refusing = heard.one_each(Result::is_err).count();
+                    (refusing >= heard.committee.one_honest()).then_some(Err(Refused))
+                }
+            })
+        };
+        Ok(self.witnessed(settled).await??)
     }
 
     /// Waits for a batch's certificate, or for the final word that it will never have one.
@@ -76,22 +77,25 @@ impl Network {
         on_share: impl Fn(),
     ) -> Result<Certified<Saved>, CertifyBatchError> {
         let call = CertifyBatch { sector, placed };
-        let settled = self.canvass(&call, self.patience(), |heard, newest| match newest {
-            Ok(Endorsed { statement, .. }) => {
-                // The network has signed many statements, and a liar could replay its shares.
-                if statement.sector != sector || statement.contents != Contents::Batch(placed) {
-                    return None;
+        let settled = || {
+            self.canvass(&call, self.patience(), |heard, newest| match newest {
+                Ok(Endorsed { statement, .. }) => {
+                    // The network has signed many statements, and a liar could replay its shares.
+                    if statement.sector != sector || statement.contents != Contents::Batch(placed) {
+                        return None;
+                    }
+                    on_share();
+                    let same =
+                        heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
+                    self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
                 }
-                on_share();
-                let same = heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
-                self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
-            }
-            Err(reason) => {
-                let agreeing = heard.one_each(|a| a.as_ref().err() == Some(reason)).count();
-                (agreeing >= heard.committee.one_honest()).then_some(Err(*reason))
-            }
-        });
-        Ok(settled.await??)
+                Err(reason) => {
+                    let agreeing = heard.one_each(|a| a.as_ref().err() == Some(reason)).count();
+                    (agreeing >= heard.committee.one_honest()).then_some(Err(*reason))
+                }
+            })
+        };
+        Ok(self.witnessed(settled).await??)
     }
 
     /// The word of 2f+1 current verifiers, given after this call began, on what may be deleted of
@@ -111,16 +115,6 @@ impl Network {
                 let same = heard.one_each(|endorsed| endorsed.statement == *statement);
                 is_the_answer.then(|| self.combine(statement, same, heard.committee.quorum()))?
             });
-        certified.await
-    }
-
-    /// The network's signature on a block of its log. Only verifiers may ask.
-    pub async fn certify_mark(&self, mark: LogMark) -> Result<Certified<LogMark>, NoAnswer> {
-        let call = CertifyMark { height: mark.height };
-        let certified = self.canvass(&call, CALL_TIMEOUT, |heard, _| {
-            let same = heard.one_each(|endorsed| endorsed.statement == mark);
-            self.combine(&mark, same, heard.committee.quorum())
-        });
         certified.await
     }
 

@@ -9,7 +9,7 @@ mod tails;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use daemon::lock;
@@ -18,6 +18,8 @@ use protocol::calls::verifier::ReadClock;
 use protocol::{Committee, Genesis, SecretKey, UnixTime};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
+
+use crate::LogWitness;
 
 pub use certify::{CertifyBatchError, CertifyError};
 pub use submit::SubmitError;
@@ -51,6 +53,7 @@ struct Shared {
     /// What the last check of the committee found.
     is_ledger_lost: AtomicBool,
     clock: Mutex<Option<(Time, Instant)>>,
+    witness: OnceLock<Arc<LogWitness>>,
 }
 
 /// Too few verifiers gave the same answer in time.
@@ -89,6 +92,7 @@ impl Network {
                 committee_files: Mutex::default(),
                 is_ledger_lost: false.into(),
                 clock: Mutex::default(),
+                witness: OnceLock::new(),
             }),
             None,
         )
@@ -100,6 +104,31 @@ impl Network {
         let network = Self::new(daemon::read_genesis(genesis_file)?, key);
         network.remember_in(genesis_file.with_extension("committee.json"));
         Ok(network)
+    }
+
+    /// Makes us a witness, with its marks in this folder. From now on no honest verifier answers us
+    /// from a log that lacks anything it has told us. The role also spawns [`LogWitness::follow`].
+    pub fn witness_in(&self, data_dir: &Path) -> Arc<LogWitness> {
+        let open = || LogWitness::open(data_dir, &self.genesis().key).into();
+        self.0.witness.get_or_init(open).clone()
+    }
+
+    /// Gets a certificate, and returns it once the marks that cover it are safe. It asks again if its
+    /// signers may all have missed a mark that another gateway holds.
+    async fn witnessed<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        certify: impl Fn() -> F,
+    ) -> Result<T, E> {
+        loop {
+            let certificate = certify().await?;
+            let Some(witness) = self.0.witness.get() else { return Ok(certificate) };
+            let too_many = self.0.committee.borrow().one_honest();
+            match tokio::join!(witness.sync(), witness.share()) {
+                (true, Some(unshown)) if unshown < too_many => return Ok(certificate),
+                (true, Some(_)) => {}
+                _ => tokio::time::sleep(self.slots(1)).await,
+            }
+        }
     }
 
     /// What the network started from.

@@ -97,7 +97,13 @@ impl Network {
             biased;
             Some(reason) = self.offer_until_turned_away(offer) => Err(SubmitError::TurnedAway(reason)),
             outcome = self.ask(question, self.patience()) => match outcome? {
-                Outcome::Applied(effect) => Ok(effect),
+                Outcome::Applied(effect) => {
+                    // A node whose disk has failed must still be able to report that.
+            if let Some(witness) = self.0.witness.get() {
+                witness.sync().await;
+            }
+            Ok(effect)
+                }
                 Outcome::Rejected(reason) => Err(SubmitError::Rejected(reason)),
                 Outcome::Forgotten => Err(NoAnswer::Timeout.into()),
             },

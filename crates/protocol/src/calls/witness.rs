@@ -1,13 +1,15 @@
-//! Nodes and gateways witness how far the ledger's log has come, so that verifiers which are all put
-//! back to an older copy find out.
+//! Nodes and gateways witness how far each verifier's log has come, so that verifiers which are all
+//! put back to an older copy find out.
 
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use super::verifier::Endorsed;
-use crate::{Certified, Statement};
+use crate::{PublicKey, Signed, Statement};
 
-/// The log has this block at this height.
+/// A verifier has answered from this block.
+///
+/// It signs one for each reply to a witness, which shows it again with each later call. Both travel as
+/// the call's cookie.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LogMark {
@@ -15,30 +17,46 @@ pub struct LogMark {
     pub height: u64,
     /// Its digest, which commits to the blocks before it.
     pub block: [u8; 32],
+    /// Drawn at each start of the verifier. The marks of one run lie on one log.
+    pub run: u64,
 }
 
 impl Statement for LogMark {
-    const KIND: &'static str = "log mark 1";
+    const KIND: &'static str = "log mark 2";
 }
 
-/// One verifier asks another for its share of a mark's certificate. `None` means to ask again.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct CertifyMark {
-    /// The block's height.
-    pub height: u64,
+/// The highest mark of each of some runs.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(pub Vec<Signed<LogMark>>);
+
+impl Marks {
+    /// Those of one verifier.
+    pub fn of(&self, verifier: PublicKey) -> impl Iterator<Item = &Signed<LogMark>> {
+        self.0.iter().filter(move |mark| mark.author == verifier)
+    }
+
+    /// Whether one of them is from this mark's run, and at least as high.
+    pub fn covers(&self, mark: &Signed<LogMark>) -> bool {
+        let LogMark { run, height, .. } = mark.statement;
+        self.of(mark.author).any(|it| it.statement.run == run && it.statement.height >= height)
+    }
+
+    /// Adds a mark unless it is covered, and says whether it did.
+    pub fn add(&mut self, mark: Signed<LogMark>) -> bool {
+        if self.covers(&mark) {
+            return false;
+        }
+        let run = |it: &Signed<LogMark>| (it.author, it.statement.run);
+        match self.0.iter_mut().find(|it| run(it) == run(&mark)) {
+            Some(lower) => *lower = mark,
+            None => self.0.push(mark),
+        }
+        true
+    }
 }
 
-call!(CertifyMark, "verifier/mark/1" => Option<Endorsed<LogMark>>);
-
-/// A witness shows a verifier the mark that it holds. It gets the verifier's latest in return, unless
-/// the verifier has not reached the one shown or has another block there.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Testify(pub Option<Certified<LogMark>>);
-
-call!(Testify, "verifier/testify/1" => Option<Certified<LogMark>>);
-
-/// Asks a node for the mark that it holds.
+/// A verifier asks a node for the last mark that it gave it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RecallMark;
 
-call!(RecallMark, "node/mark/1" => Option<Certified<LogMark>>);
+call!(RecallMark, "node/mark/2" => Option<Signed<LogMark>>);

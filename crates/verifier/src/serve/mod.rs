@@ -79,6 +79,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
     let desk = Arc::new(desk);
     Router::new(desk.clone())
         .pace(uplink::shares(desk.clone()))
+        .cookies(desk.clone())
         .trust(move |key| shared.is_verifier(key))
         .know(move |key| desk.vouches_for(*key))
         .route(submit)
@@ -87,8 +88,6 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
-        .route(witness::testify)
-        .route_if(is_verifier, witness::certify_mark)
         .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })

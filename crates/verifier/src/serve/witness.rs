@@ -1,39 +1,30 @@
-//! The calls by which the log is witnessed.
+//! Marks travel as cookies: each reply to a witness has our latest, and each of its calls shows one.
 
-use std::sync::Arc;
-
-use protocol::calls::verifier::Endorsed;
-use protocol::calls::witness::{CertifyMark, LogMark, Testify};
-use protocol::{Certified, PublicKey};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use net::CookieIssuer;
+use protocol::PublicKey;
+use protocol::calls::witness::Marks;
 
 use super::Desk;
 use crate::witnesses;
 
-pub(super) async fn certify_mark(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    CertifyMark { height }: CertifyMark,
-) -> Option<Endorsed<LogMark>> {
-    let ration = desk.ration(caller);
-    let reached = desk.wait_for(&ration, |it| (it.ledger.height() >= height).then(|| it.clone()));
-    let head = reached.await?;
-    let mark = LogMark { height, block: head.block_digest(height).await? };
-    desk.endorse(&ration, head, mark).await
-}
-
-pub(super) async fn testify(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    Testify(held): Testify,
-) -> Option<Certified<LogMark>> {
-    if let Some(held) = held {
-        let ration = desk.ration(caller);
-        let _waiting = desk.take_place(&ration.waiting)?;
-        let _turn = ration.working.acquire().await;
-        // A witness that took our mark in exchange would lose the evidence against it.
-        if !witnesses::hear(&desk.shared, caller, held).await {
-            return None;
-        }
+impl CookieIssuer for Desk {
+    fn accepts(&self, caller: PublicKey, cookie: Vec<u8>) -> BoxFuture<'_, bool> {
+        let check = async move {
+            let Marks(marks) = codec::decode(&cookie).unwrap_or_default();
+            let mut is_accepted = true;
+            for mark in marks.into_iter().filter(|mark| !self.shared.witnesses.is_recent(mark)) {
+                let ration = self.ration(caller);
+                let _turn = ration.working.acquire().await;
+                is_accepted &= witnesses::hear(&self.shared, caller, mark).await;
+            }
+            is_accepted
+        };
+        check.boxed()
     }
-    desk.shared.seated_head().and(desk.shared.witnesses.latest())
+
+    fn issue(&self) -> Option<Vec<u8>> {
+        self.shared.witnesses.latest().as_ref().map(codec::encode)
+    }
 }
