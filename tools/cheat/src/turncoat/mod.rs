@@ -30,6 +30,7 @@ use verifier::rounds::{Beat, Pulse, Release};
 
 pub use treachery::Treachery;
 
+const VOTE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs a verifier that lies.
@@ -61,6 +62,8 @@ struct Secret {
     theirs: BTreeMap<PublicKey, SignatureShare>,
     /// When it made the beacon, which its own share lets it do before anyone else.
     lit_at: Option<Instant>,
+    /// Its votes, and when it last cast them.
+    cast: Option<(Vec<Vote>, Instant)>,
 }
 
 type Shared = Arc<Mutex<Plot>>;
@@ -150,6 +153,7 @@ impl Plot {
                 own: SignatureShare::new(&round.opened, &ledger.genesis().key, share),
                 theirs: BTreeMap::new(),
                 lit_at: None,
+                cast: None,
             });
         }
         Ok(())
@@ -175,6 +179,7 @@ impl Plot {
         for release in &pulse.releases {
             self.learn(from, release);
         }
+        self.vote_again();
         let (treachery, deadline) = (self.turncoat.treachery, self.ledger.profile().deadline());
         let releases = self.rounds.iter().filter_map(|(&round, secret)| {
             let is_due = secret.theirs.contains_key(&from);
@@ -212,10 +217,24 @@ impl Plot {
             clock: UnixTime::default(),
             misses,
         });
-        self.vote(votes.flat_map(|report| [report, Vote::Cutoff(id)]).collect());
+        let votes: Vec<_> = votes.flat_map(|report| [report, Vote::Cutoff(id)]).collect();
+        self.rounds.entry(id).and_modify(|it| it.cast = Some((votes.clone(), Instant::now())));
+        self.vote(votes);
         for summons in ours.into_iter().filter(|_| treachery == Treachery::Leaks) {
             self.send(summons.peer, summons.challenge);
         }
+    }
+
+    /// Consensus may lose a vote, and with an honest verifier down no round ends without ours.
+    fn vote_again(&mut self) {
+        let mut due = Vec::new();
+        for (votes, cast_at) in self.rounds.values_mut().filter_map(|it| it.cast.as_mut()) {
+            if cast_at.elapsed() > VOTE_AGAIN_AFTER {
+                *cast_at = Instant::now();
+                due.extend_from_slice(votes);
+            }
+        }
+        self.vote(due);
     }
 
     /// To labs it turns every verdict round.
