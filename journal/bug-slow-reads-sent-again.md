@@ -31,18 +31,26 @@ A server hung up once a reply was 60 s behind 8 KiB/s, although a reader on a sl
 On the bulk lane, a server's least rate for a reply is now 2 KiB/s. The test is `a_server_does_not_hang_up_on_a_reply_that_a_reader_on_a_slow_link_still_waits_for` in `net`, which fails without the fix.
 A stranger can now hold its share of a server's memory with a quarter of the traffic. That share is no larger.
 
-## What remains
+## A read failed while its bytes were arriving
 
-A reader still gives up a reply that gets less than 4 KiB/s. It also counts only whole frames of 64 KiB, and waits 15 s until it has measured a rate, so in a trial a read over a link of 5 kB/s failed before that.
-Some least rate is needed, since a holder that dribbles looks just like a slow link, and could otherwise keep a read from ever going to the verifiers. We have not tried to lower these limits.
-`slow_reads::a_read_finishes_however_slowly_its_bytes_arrive` shows it, and is expected to fail.
+A reader still gave up a reply that got less than 4 KiB/s, and counted only whole frames of 64 KiB. We had thought that some least rate was needed, since holders that dribble look just like a slow link, and could keep a read from ever going to the verifiers.
+That was wrong: the demand can start beside the read. So slowness now starts only hedges, which are another holder, a holder that failed earlier, and the demand. A call ends only on silence, and it is not silent while its connection is partway through a frame and moving.
+The two sets of limits went. The test still failed after about 100 s, which fits the server's own least rate. That protects its memory, so it stays, and the reader resumes from its checked prefix (below). For that a body begins with frames of 16 KiB.
+The test is `slow_reads::a_read_finishes_however_slowly_its_bytes_arrive`, at 2 kB/s. The cost is that a reader who is not the owner waits on holders that all dribble until its user gives up.
 
-### A first read can be silent for over a minute
+## A first read was silent for over a minute
 
 An independent tester made six reads of 3 MiB at once through an idle gateway, over a link of 1.2 Mbit/s. They ended with the right bytes, but sent nothing for 73 to 149 s, and S3 clients wait a minute.
-A reader that has been idle for 20 s knows no rate, so it asks for whole pieces, and no byte is passed on before its slice is whole.
+A reader that has been idle for 20 s knows no rate, so it asks for whole pieces, and no byte was passed on before its slice was whole.
 
 We tried giving up such a slice once the measured rate showed it to be too large, and asking again in smaller ones. Judged after 8 s, two existing tests failed: too much was sent twice, and a read stayed with a slow node.
 Judged after 18 s and for 6 s on end, it passed those and mended a lone read, but the six reads were still silent for 119 to 150 s. We did not trace why, and kept neither.
-We have not tried small first slices. The read cache knows a slice by its bounds, so they would make it miss.
-`slow_reads::a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_client_waits` shows it, and is expected to fail.
+
+| option | outcome |
+|---|---|
+| small first slices | Not built. They add round trips to every first read on a quick link, and the read cache knows a slice by its bounds |
+| a new call that sends the hashes first | Not built. Readers must keep the old call for nodes that have not upgraded, so there would be two paths |
+| prove what has arrived with two reads of one chunk | Kept. The left half of the first chunk's proof and the right half of the last one's prove the range between them. No call changes, and a reply that ends within 8 s costs nothing more |
+
+A checked prefix also lets a hedge or a retry ask only for the rest. The proofs queue behind the reply, so on the slowest links the steps are still far apart.
+The tests are `a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_client_waits` and `a_slow_read_that_loses_its_node_goes_on_from_what_it_has_checked`.

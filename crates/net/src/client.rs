@@ -133,6 +133,24 @@ impl Client {
         }
     }
 
+    /// Like [`Client::call_patiently`], with no least rate. It fails only once nothing has arrived
+    /// for `silence`, either of its reply or of others that it may be queued behind.
+    pub async fn call_until_silent<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &C,
+        silence: Duration,
+        progress: &Progress,
+    ) -> Result<C::Reply, Error> {
+        self.warm(peer, C::LANE, silence).await?;
+        let watched = Self { progress: Some(progress.clone()), ..self.clone() };
+        tokio::select! {
+            biased;
+            reply = watched.call(peer, call, Duration::MAX) => reply,
+            () = progress.until_silent_for(silence) => Err(Error::TimedOut),
+        }
+    }
+
     /// Like [`Client::call`], but notes when the reply arrived and leaves decoding for later.
     ///
     /// The reply is read by a task of its own, so the stamp holds however late this is polled again.
@@ -181,6 +199,9 @@ impl Client {
         for _ in 0..2 {
             let Sender { mut requests, inflow } =
                 self.connection(peer, C::LANE, time_left()).await?;
+            if let Some(progress) = &self.progress {
+                progress.note_connection(inflow.clone());
+            }
             let max_bytes = self.max_reply_bytes.min(C::MAX_REPLY_BYTES);
             let expected = inflow.expect(max_bytes);
             let blame = |error| if inflow.was_abused() { Error::BadReply } else { error };
@@ -235,7 +256,8 @@ async fn read_reply<C: Call>(
         }
         true
     };
-    match wire::read_body(response.into_body(), max_bytes, count).await {
+    let buffer = progress.map(Progress::reply_buffer).unwrap_or_default();
+    match wire::read_body_through(&buffer, response.into_body(), max_bytes, count).await {
         Ok(bytes) => Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData }),
         Err(BodyError::Broken(error)) => Err(interrupted(&error)),
         Err(BodyError::TooLarge | BodyError::NoRoom) => Err(Error::BadReply),

@@ -3,18 +3,25 @@
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use daemon::lock;
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::Instant;
 
+use crate::inflow::Inflow;
 use crate::wire::MAX_FRAME_BYTES;
 
 /// How often progress is looked at within one [`Patience::silence`].
 const LOOKS_PER_SILENCE: u32 = 16;
+/// A body starts with short frames, so that some are whole even if a very slow link carries no more.
+const SHORT_FRAMES: usize = 16;
+const SHORT_FRAME_BYTES: usize = 16 << 10;
+/// Replies on one connection take turns by the frame, so one that this much overtakes is not queued.
+const LONGEST_QUEUE_BYTES: usize = 128 * MAX_FRAME_BYTES as usize;
 
 /// When to give up on a call. It never lasts much longer than `silence` and the time that its
 /// bytes take at the least rate.
@@ -27,14 +34,16 @@ pub struct Patience {
 }
 
 /// How far one call has got. Clones share the counts.
-#[derive(Debug, Clone, Default)]
+#[derive(Clone, Default)]
 pub struct Progress(Arc<Counts>);
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 struct Counts {
     sent_bytes: AtomicUsize,
     received_bytes: AtomicUsize,
     reply_began: OnceLock<Instant>,
+    reply: Mutex<Arc<Mutex<Vec<u8>>>>,
+    connection: Mutex<Option<Inflow>>,
 }
 
 impl Progress {
@@ -52,6 +61,49 @@ impl Progress {
     /// When the first of those arrived.
     pub fn reply_began(&self) -> Option<Instant> {
         self.0.reply_began.get().copied()
+    }
+
+    /// Looks at the start of an encoded reply that is arriving or has broken off.
+    pub fn peek<T>(&self, look: impl FnOnce(&[u8]) -> T) -> T {
+        look(&lock(&lock(&self.0.reply)))
+    }
+
+    /// Whether the reply has begun, and its rest is still awaited.
+    pub fn is_receiving(&self) -> bool {
+        Arc::strong_count(&lock(&self.0.reply)) > 1
+    }
+
+    pub(crate) fn reply_buffer(&self) -> Arc<Mutex<Vec<u8>>> {
+        let mut reply = lock(&self.0.reply);
+        *reply = Arc::default();
+        reply.clone()
+    }
+
+    pub(crate) fn note_connection(&self, inflow: Inflow) {
+        *lock(&self.0.connection) = Some(inflow);
+    }
+
+    /// Returns once the reply has neither moved nor waited its turn for this long.
+    pub(crate) async fn until_silent_for(&self, silence: Duration) {
+        let connection = || lock(&self.0.connection).as_ref().map(Inflow::arrivals);
+        let (mut silent_looks, mut overtaken_bytes) = (0, 0);
+        while silent_looks < LOOKS_PER_SILENCE {
+            let (received_bytes, before) = (self.received_bytes(), connection());
+            tokio::time::sleep(silence / LOOKS_PER_SILENCE).await;
+            // A link with room to spare is hardly ever caught in the middle of a frame.
+            let after = connection().filter(|after| after.is_mid_frame);
+            let queue_bytes = before
+                .zip(after)
+                .map_or(0, |(before, after)| after.bytes.saturating_sub(before.bytes));
+            overtaken_bytes += queue_bytes;
+            if self.received_bytes() > received_bytes {
+                (silent_looks, overtaken_bytes) = (0, 0);
+            } else if queue_bytes > 0 && overtaken_bytes <= LONGEST_QUEUE_BYTES {
+                silent_looks = 0;
+            } else {
+                silent_looks += 1;
+            }
+        }
     }
 
     pub(crate) fn count_received(&self, bytes: usize) {
@@ -93,7 +145,8 @@ impl Body for Outgoing {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let mut bytes = self.rest.len();
         if let Some(progress) = &self.progress {
-            bytes = bytes.min(MAX_FRAME_BYTES as usize);
+            let is_early = progress.sent_bytes() < SHORT_FRAMES * SHORT_FRAME_BYTES;
+            bytes = bytes.min(if is_early { SHORT_FRAME_BYTES } else { MAX_FRAME_BYTES as usize });
             progress.0.sent_bytes.fetch_add(bytes, Relaxed);
         }
         Poll::Ready((bytes > 0).then(|| Ok(Frame::data(self.rest.split_to(bytes)))))

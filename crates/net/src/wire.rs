@@ -1,6 +1,9 @@
 //! The parts of HTTP/2 that both ends treat alike.
 
+use std::sync::Mutex;
+
 use bytes::Bytes;
+use daemon::lock;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 
@@ -25,6 +28,16 @@ pub(crate) enum BodyError {
 ///
 /// Memory follows the bytes that arrive and not the length declared, which costs a liar nothing.
 pub(crate) async fn read_body(
+    body: impl Body<Data = Bytes, Error = hyper::Error> + Unpin,
+    max_bytes: usize,
+    make_room: impl FnMut(usize) -> bool,
+) -> Result<Bytes, BodyError> {
+    read_body_through(&Mutex::default(), body, max_bytes, make_room).await
+}
+
+/// The same, gathering it in an empty `buffer` that others may look at meanwhile.
+pub(crate) async fn read_body_through(
+    buffer: &Mutex<Vec<u8>>,
     mut body: impl Body<Data = Bytes, Error = hyper::Error> + Unpin,
     max_bytes: usize,
     mut make_room: impl FnMut(usize) -> bool,
@@ -32,19 +45,18 @@ pub(crate) async fn read_body(
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(BodyError::TooLarge);
     }
-    let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let Ok(piece) = frame.map_err(BodyError::Broken)?.into_data() else { continue };
         crate::traffic::count_received(piece.len());
-        if piece.len() > max_bytes - bytes.len() {
+        if piece.len() > max_bytes - lock(buffer).len() {
             return Err(BodyError::TooLarge);
         }
         if !make_room(piece.len()) {
             return Err(BodyError::NoRoom);
         }
-        bytes.extend_from_slice(&piece);
+        lock(buffer).extend_from_slice(&piece);
     }
-    Ok(bytes.into())
+    Ok(std::mem::take(&mut *lock(buffer)).into())
 }
 
 #[cfg(test)]

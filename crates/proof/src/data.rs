@@ -108,6 +108,20 @@ impl RangeDigest {
 pub struct RangeProof(Vec<Node>);
 
 impl RangeProof {
+    /// The proof for `chunks`, from those of a range that starts with it and one that ends with it.
+    pub fn spanning(
+        first: &Self,
+        last: &Self,
+        batch_bytes: usize,
+        chunks: Range<u32>,
+    ) -> Result<Self, Error> {
+        let cut = Cut::new(batch_bytes, &chunks)?;
+        let before = cut.parts.iter().filter(|part| part.end <= chunks.start).count();
+        let after = cut.parts.iter().filter(|part| part.start >= chunks.end).count();
+        let after = last.0.iter().rev().take(after).rev();
+        Ok(Self(first.0.iter().take(before).chain(after).copied().collect()))
+    }
+
     /// Checks that `bytes` are exactly these chunks of the batch with this hash and size.
     pub fn verify(
         &self,

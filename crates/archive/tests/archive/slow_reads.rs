@@ -120,9 +120,7 @@ async fn reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_abou
 }
 
 /// The reader knows no rate yet, and the file would take nearly 80 s to arrive as one slice.
-/// See `journal/bug-slow-reads-sent-again.md`.
 #[tokio::test]
-#[should_panic(expected = "a minute of silence")]
 async fn a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_client_waits() {
     let (bytes, cable) = (random_bytes(3 * MIB), Cable::with_uplink(40_000));
     let (rig, receipt) = saved_behind(&bytes, [&cable; 3]).await;
@@ -138,12 +136,34 @@ async fn a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_clie
     assert!(bytes.starts_with(&read.await));
 }
 
-/// See `journal/bug-slow-reads-sent-again.md`.
 #[tokio::test]
-#[should_panic(expected = "a read that was moving failed")]
 async fn a_read_finishes_however_slowly_its_bytes_arrive() {
     let (bytes, cable) = (random_bytes(MIB / 4), Cable::with_uplink(2000));
     let (rig, receipt) = saved_behind(&bytes, [&cable; 3]).await;
     let read = on_own_clock(read(&rig.stranger(), &receipt, 0..bytes.len())).await;
     assert!(read.is_ok_and(|read| read == bytes), "a read that was moving failed");
+}
+
+#[tokio::test]
+async fn a_slow_read_that_loses_its_node_goes_on_from_what_it_has_checked() {
+    let (bytes, cables) = (random_bytes(3 * MIB), [(); 3].map(|()| Cable::with_uplink(100_000)));
+    let (rig, receipt) = saved_behind(&bytes, cables.each_ref()).await;
+    let read = on_own_clock(async {
+        // It starts within a chunk, so that the parts must be joined with care.
+        let mut slices = Box::pin(rig.stranger().read(&receipt.claim, 777..bytes.len() as u64));
+        let (mut read, mut lost) = (Vec::new(), None);
+        while let Some(slice) = futures::StreamExt::next(&mut slices).await {
+            read.extend(slice.unwrap());
+            if lost.is_none() && read.len() > MIB {
+                lost = cables.iter().max_by_key(|cable| cable.uplink_bytes());
+                lost.unwrap().cut();
+                assert!(read.len() < bytes.len() - 777, "nothing was passed on early");
+            }
+        }
+        (read, lost.unwrap().uplink_bytes())
+    });
+    let (read, first_node_s_bytes) = read.await;
+    assert!(read == bytes[777..]);
+    let sent = cables.iter().map(Cable::uplink_bytes).filter(|sent| *sent != first_node_s_bytes);
+    assert!(sent.max().unwrap() < bytes.len() - MIB / 8, "another node sent it all again");
 }

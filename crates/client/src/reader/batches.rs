@@ -64,12 +64,19 @@ impl Reader {
         }
         let check = |list: BatchList| list.check(&layout, root);
         let size_bytes = layout.pages() as usize * size_of::<Batch>();
-        let errand = Errand { sector, segment: Some(index), load: Load::Small, size_bytes };
+        let errand = Errand {
+            sector,
+            segment: Some(index),
+            load: Load::Small,
+            size_bytes,
+            received_bytes: &<_>::default(),
+            prefix: None,
+        };
         let call = |_, replica| ListBatches { replica, segment: index };
         match self.race_or_search(errand, call, check).await {
             // The sector's owner can still demand the segment.
             Err(error @ ReadError::Unavailable { .. }) => {
-                self.or_demand(Err(error), sector, index, |bytes| root.batches(&bytes)).await
+                self.demand(sector, index, |bytes| root.batches(&bytes)).await.ok_or(error)
             }
             listed => listed,
         }

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use proof::DataRoot;
 use tokio::time::Instant;
 
 use super::ReadError;
+use super::prefix::Checked;
 
 /// What an entry takes beside its bytes.
 const ENTRY_BYTES: usize = 256;
@@ -49,8 +50,10 @@ struct State {
     entries: LruCache<SliceId, Entry>,
     size_bytes: usize,
     /// A fetch is dropped when the last reader who waits for it leaves.
-    fetching: HashMap<SliceId, WeakShared<BoxFuture<'static, Result<Bytes, ReadError>>>>,
+    fetching: HashMap<SliceId, (Weak<Checked>, WeakShared<Fetch>)>,
 }
+
+pub(super) type Fetch = BoxFuture<'static, Result<Bytes, ReadError>>;
 
 struct Entry {
     bytes: Bytes,
@@ -80,36 +83,36 @@ impl ReadCache {
         (self.capacity_bytes / READ_PARTS) as u64
     }
 
-    /// Runs `fetch` unless the bytes are here or on their way. A failure is not kept.
-    pub(super) async fn get_or_fetch(
+    /// `fetch` and its checked prefix, or stand-ins if the bytes are here or on their way. A failure
+    /// is not kept.
+    pub(super) fn get_or_fetch(
         self: Arc<Self>,
         id: SliceId,
-        fetch: impl Future<Output = Result<Bytes, ReadError>> + Send + 'static,
-    ) -> Result<Bytes, ReadError> {
-        let fetching = {
-            let mut state = lock(&self.state);
-            if let Some(entry) = state.entries.get(&id).filter(|it| Instant::now() < it.expires) {
-                self.hits.inc();
-                return Ok(entry.bytes.clone());
-            }
-            let under_way = state.fetching.get(&id).and_then(WeakShared::upgrade);
-            if let Some(under_way) = under_way.filter(|it| it.peek().is_none()) {
-                self.hits.inc();
-                under_way
-            } else {
-                self.misses.inc();
-                let (cache, key) = (self.clone(), id.clone());
-                let fetch = async move { fetch.await.inspect(|bytes| cache.insert(key, bytes)) };
-                let fetch = fetch.boxed().shared();
-                // Fetches that have ended are swept out only when the table would have to grow.
-                if state.fetching.len() == state.fetching.capacity() {
-                    state.fetching.retain(|_, fetch| fetch.upgrade().is_some());
-                }
-                state.fetching.extend(fetch.downgrade().map(|fetch| (id, fetch)));
-                fetch
-            }
-        };
-        fetching.await
+        (checked, fetch): (Arc<Checked>, Fetch),
+    ) -> (Arc<Checked>, Fetch) {
+        let mut state = lock(&self.state);
+        if let Some(entry) = state.entries.get(&id).filter(|it| Instant::now() < it.expires) {
+            self.hits.inc();
+            return (checked, std::future::ready(Ok(entry.bytes.clone())).boxed());
+        }
+        if let Some((checked, under_way)) = state.fetching.get(&id)
+            && let Some(under_way) = under_way.upgrade().filter(|it| it.peek().is_none())
+        {
+            self.hits.inc();
+            return (checked.upgrade().unwrap_or_default(), under_way.boxed());
+        }
+        self.misses.inc();
+        let (cache, key) = (self.clone(), id.clone());
+        let fetch = async move { fetch.await.inspect(|bytes| cache.insert(key, bytes)) };
+        let fetch = fetch.boxed().shared();
+        // Fetches that have ended are swept out only when the table would have to grow.
+        if state.fetching.len() == state.fetching.capacity() {
+            state.fetching.retain(|_, (_, fetch)| fetch.upgrade().is_some());
+        }
+        state
+            .fetching
+            .extend(fetch.downgrade().map(|fetch| (id, (Arc::downgrade(&checked), fetch))));
+        (checked, fetch.boxed())
     }
 
     fn insert(&self, id: SliceId, bytes: &Bytes) {
@@ -150,9 +153,17 @@ mod tests {
         SliceId { batch, chunks: 0..1, key: [0; 32], piece_number: 0, wanted_bytes: 0..1 }
     }
 
+    fn get(
+        cache: &Arc<ReadCache>,
+        id: SliceId,
+        fetch: impl Future<Output = Result<Bytes, ReadError>> + Send + 'static,
+    ) -> Fetch {
+        cache.clone().get_or_fetch(id, (Arc::default(), fetch.boxed())).1
+    }
+
     /// Reads a slice that the nodes would now give as `byte`.
     async fn read(cache: &Arc<ReadCache>, name: u8, byte: u8) -> u8 {
-        cache.clone().get_or_fetch(id(name), ready(Ok(vec![byte].into()))).await.unwrap()[0]
+        get(cache, id(name), ready(Ok(vec![byte].into()))).await.unwrap()[0]
     }
 
     #[tokio::test]
@@ -183,14 +194,14 @@ mod tests {
             tokio::task::yield_now().await;
             Err(ReadError::OutOfRange)
         };
-        let first = cache.clone().get_or_fetch(id(1), failure);
-        let second = cache.clone().get_or_fetch(id(1), ready(Ok(Bytes::new())));
+        let first = get(&cache, id(1), failure);
+        let second = get(&cache, id(1), ready(Ok(Bytes::new())));
         let (first, second) = futures::join!(first, second);
         assert!(first.is_err() && second.is_err());
         assert_eq!(read(&cache, 1, 7).await, 7);
 
         for name in 2..200 {
-            assert!(cache.clone().get_or_fetch(id(name), pending()).now_or_never().is_none());
+            assert!(get(&cache, id(name), pending()).now_or_never().is_none());
         }
         assert_eq!(read(&cache, 199, 8).now_or_never(), Some(8));
         assert!(lock(&cache.state).fetching.len() < 8);

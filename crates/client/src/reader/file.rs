@@ -7,19 +7,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use daemon::lock;
 use futures::future::join_all;
-use futures::{Stream, stream};
+use futures::{FutureExt, Stream, stream};
 use proof::CHUNK_BYTES;
 use protocol::{Claim, FileKey, Grant, PlacedPiece, Signature};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::cache::{ReadCache, SliceId};
+use super::cache::{Fetch, ReadCache, SliceId};
+use super::prefix::Checked;
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader, Span};
 
 /// Enough to keep a node's decode off the path of a 300 MB/s stream.
 const SLICES_AHEAD: usize = 16;
-/// No byte is passed on before its whole slice has been checked. So the start of a long read is a
+/// A slice that arrives within seconds is passed on whole. So the start of a long read is a
 /// slice of its own, which shares a decode with the next and arrives in one round trip.
 const FIRST_SLICE_BYTES: u32 = 64 << 10;
 
@@ -48,14 +49,21 @@ struct Slice {
     offset_bytes: u64,
 }
 
-type Fetch = AbortOnDropHandle<Result<Bytes, ReadError>>;
+struct Fetching {
+    slice: Slice,
+    whole: AbortOnDropHandle<Result<Bytes, ReadError>>,
+    checked: Arc<Checked>,
+    /// How much of what is wanted has been passed on.
+    passed_bytes: usize,
+    /// Its part of the budget.
+    _room: Option<OwnedSemaphorePermit>,
+}
 
 struct Download {
     reader: Reader,
     options: ReadOptions,
     to_fetch: VecDeque<Slice>,
-    /// Each with its size, and its part of the budget.
-    fetching: VecDeque<(Fetch, usize, Option<OwnedSemaphorePermit>)>,
+    fetching: VecDeque<Fetching>,
 }
 
 impl Reader {
@@ -93,26 +101,42 @@ impl Reader {
     pub async fn prefetch(&self, claim: &Claim, cache: &Arc<ReadCache>) {
         let all = slices(claim, 0..claim.entry.size_bytes(), self.segment_bytes());
         let kept = all.into_iter().flatten().take_while(|slice| slice.is_kept_by(cache));
-        join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone())))).await;
+        join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone())).1)).await;
     }
 
-    async fn fetch(self, slice: Slice, cache: Option<Arc<ReadCache>>) -> Result<Bytes, ReadError> {
-        match cache.filter(|cache| slice.is_kept_by(cache)) {
-            Some(cache) => cache.get_or_fetch(slice.id(), self.fetch_from_nodes(slice)).await,
-            None => self.fetch_from_nodes(slice).await,
+    fn fetch(self, slice: Slice, cache: Option<Arc<ReadCache>>) -> (Arc<Checked>, Fetch) {
+        let (cache, id) = (cache.filter(|cache| slice.is_kept_by(cache)), slice.id());
+        let checked = Arc::<Checked>::default();
+        let fetch = (checked.clone(), self.fetch_from_nodes(slice, checked).boxed());
+        match cache {
+            Some(cache) => cache.get_or_fetch(id, fetch),
+            None => fetch,
         }
     }
 
-    async fn fetch_from_nodes(self, slice: Slice) -> Result<Bytes, ReadError> {
-        let chunks = self.granted_chunks(&slice.span, Some(&slice.grant)).await?;
-        let skipped = slice.wanted_bytes.start as usize % CHUNK_BYTES;
-        let mut bytes = Vec::from(chunks.bytes.slice(skipped..skipped + slice.wanted_bytes.len()));
-        slice.key.apply(slice.piece_number, slice.wanted_bytes.start, &mut bytes);
-        Ok(bytes.into())
+    async fn fetch_from_nodes(
+        self,
+        slice: Slice,
+        checked: Arc<Checked>,
+    ) -> Result<Bytes, ReadError> {
+        let chunks = self.granted_chunks(&slice.span, Some(&slice.grant), &checked).await?;
+        Ok(slice.decrypt(&chunks.bytes, 0))
     }
 }
 
 impl Slice {
+    /// What is wanted of the span's first `chunks`, less the first `passed_bytes` of that.
+    fn decrypt(&self, chunks: &[u8], passed_bytes: usize) -> Bytes {
+        let wanted = &chunks[self.wanted_bytes.start as usize % CHUNK_BYTES..];
+        let mut bytes = wanted[passed_bytes..wanted.len().min(self.wanted_bytes.len())].to_vec();
+        self.key.apply(
+            self.piece_number,
+            self.wanted_bytes.start + passed_bytes as u32,
+            &mut bytes,
+        );
+        bytes.into()
+    }
+
     /// Keeps about the first `most_bytes`, and returns the rest if there is any.
     fn split_off(&mut self, most_bytes: usize) -> Option<Self> {
         if self.wanted_bytes.len() <= most_bytes {
@@ -147,8 +171,27 @@ impl Slice {
 impl Download {
     async fn next(&mut self) -> Result<Option<Bytes>, ReadError> {
         self.fetch_ahead();
-        let Some((fetch, _, _room)) = self.fetching.pop_front() else { return Ok(None) };
-        fetch.await.expect("a fetch neither panics nor is cancelled while awaited").map(Some)
+        let Some(head) = self.fetching.front_mut() else { return Ok(None) };
+        let Fetching { slice, whole, checked, passed_bytes, .. } = head;
+        let seen_bytes = slice.wanted_bytes.start as usize % CHUNK_BYTES + *passed_bytes;
+        let more = async {
+            let mut checked = checked.subscribe();
+            let longer = checked.wait_for(|it| it.iter().any(|it| it.bytes.len() > seen_bytes));
+            Some(slice.decrypt(&longer.await.ok()?.as_ref()?.bytes, *passed_bytes))
+        };
+        tokio::select! {
+            biased;
+            whole = whole => {
+                let whole = whole.expect("a fetch neither panics nor is cancelled while awaited");
+                let rest = whole?.slice(*passed_bytes..);
+                self.fetching.pop_front();
+                Ok(Some(rest))
+            }
+            Some(more) = more => {
+                *passed_bytes += more.len();
+                Ok(Some(more))
+            }
+        }
     }
 
     /// The next slice needs no leave, so consumers who stall can only cost others their read-ahead.
@@ -165,16 +208,25 @@ impl Download {
                 self.to_fetch.push_front(rest);
             }
             let size_bytes = slice.wanted_bytes.len();
-            let unfinished = self.fetching.iter().filter(|(fetch, ..)| !fetch.is_finished());
-            let fits = unfinished.map(|it| it.1).sum::<usize>() + size_bytes <= ahead_bytes;
+            let unfinished = self.fetching.iter().filter(|it| !it.whole.is_finished());
+            let fits = unfinished.map(|it| it.slice.wanted_bytes.len()).sum::<usize>() + size_bytes
+                <= ahead_bytes;
             let room = fits.then(|| budget.clone().try_acquire_many_owned(size_bytes as u32).ok());
             let room = room.flatten();
             if room.is_none() && !self.fetching.is_empty() {
                 self.to_fetch.push_front(slice);
                 break;
             }
-            let fetch = tokio::spawn(self.reader.clone().fetch(slice, self.options.cache.clone()));
-            self.fetching.push_back((AbortOnDropHandle::new(fetch), size_bytes, room));
+            let (checked, fetch) =
+                self.reader.clone().fetch(slice.clone(), self.options.cache.clone());
+            let whole = AbortOnDropHandle::new(tokio::spawn(fetch));
+            self.fetching.push_back(Fetching {
+                slice,
+                whole,
+                checked,
+                passed_bytes: 0,
+                _room: room,
+            });
         }
     }
 }

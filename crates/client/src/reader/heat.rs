@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use super::ONE_ROUND_TRIP_BYTES;
 use super::link::Link;
 use super::race::Miss;
+use super::reputation::Errand;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// A reply that has begun has stalled once nothing has come for this long.
@@ -35,19 +36,21 @@ const CLEAR_GAIN: u32 = 2;
 const CLEAR_GAIN_ON_A_SLOW_LINK: u32 = 8;
 const FIRST_TRIAL_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_TRIAL_PAUSE: Duration = Duration::from_secs(30);
+/// A holder that failed is asked again if a reply is still arriving this much later.
+const RETRY_PAUSE: Duration = Duration::from_secs(20);
 
 /// A node, and the replica that it is asked for.
 pub(super) type Holder = (Peer, ReplicaId);
 
 pub(super) struct Heat<'a, F> {
     link: &'a Mutex<Link>,
-    /// About how long the reply is.
-    size_bytes: usize,
+    errand: Errand<'a>,
     /// How long a holder may be silent before the next is asked as well.
     hedge_after: Duration,
     running: Vec<Attempt<F>>,
     /// Holders that lost a trial. They are asked again if the winner lets us down.
     set_aside: VecDeque<Holder>,
+    failed: Vec<(Holder, Instant)>,
     /// Every holder that has been asked, in order.
     pub(super) asked: Vec<Holder>,
     last_asked: Instant,
@@ -58,6 +61,8 @@ struct Attempt<F> {
     holder: Holder,
     call: Pin<Box<F>>,
     progress: Progress,
+    /// About how long the reply is.
+    size_bytes: usize,
     asked_at: Instant,
     /// What had arrived at the last look, and when that was.
     seen: (usize, Instant),
@@ -67,15 +72,16 @@ struct Attempt<F> {
 }
 
 impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
-    pub(super) fn new(link: &'a Mutex<Link>, size_bytes: usize, hedge_after: Duration) -> Self {
+    pub(super) fn new(link: &'a Mutex<Link>, errand: Errand<'a>, hedge_after: Duration) -> Self {
         // On a full link, even a reply's first bytes wait behind those of others.
-        let queue = lock(link).time_for(size_bytes, Instant::now()).min(STALL);
+        let queue = lock(link).time_for(errand.left_bytes(), Instant::now()).min(STALL);
         Self {
             link,
-            size_bytes,
+            errand,
             hedge_after: hedge_after.max(queue),
             running: Vec::new(),
             set_aside: VecDeque::new(),
+            failed: Vec::new(),
             asked: Vec::new(),
             last_asked: Instant::now(),
             trial_pause: FIRST_TRIAL_PAUSE,
@@ -107,6 +113,7 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
                             Ok(won) => return Ok((holder, won)),
                             Err(miss) => missed = Some(miss.after(missed)),
                         }
+                        self.failed.push((holder, Instant::now()));
                         wants_another |= self.soonest_end().is_none();
                         None
                     }
@@ -137,10 +144,14 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
         let progress = Progress::default();
         self.last_asked = Instant::now();
         self.asked.push(holder.clone());
+        if let Some(prefix) = self.errand.prefix {
+            prefix.follow(holder.clone(), progress.clone());
+        }
         self.running.push(Attempt {
             call: Box::pin(attempt(holder.clone(), progress.clone())),
             holder,
             progress,
+            size_bytes: self.errand.left_bytes(),
             asked_at: self.last_asked,
             seen: (0, self.last_asked),
             last_moved: None,
@@ -151,18 +162,24 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
     /// Measures each reply, and ends a trial that has lasted long enough.
     fn look(&mut self) {
         self.running.iter_mut().for_each(Attempt::measure);
+        if self.soonest_end().is_some() {
+            let rested = self.failed.extract_if(.., |(_, at)| at.elapsed() >= RETRY_PAUSE);
+            self.set_aside.extend(rested.map(|(holder, _)| holder));
+        }
         let is_slow = lock(self.link).is_slow(Instant::now());
         let on_trial = |attempt: &Attempt<F>| match attempt.progress.reply_began()?.elapsed() {
             // Frames are seconds apart, so a pause means nothing, and only an average does.
-            lasted if is_slow => (lasted >= STALL).then(|| attempt.mean_time_left(self.size_bytes)),
-            lasted => attempt.time_left(self.size_bytes).filter(|_| lasted >= TRIAL),
+            lasted if is_slow => (lasted >= STALL).then(|| attempt.mean_time_left()),
+            lasted => attempt.time_left().filter(|_| lasted >= TRIAL),
         };
         let Some(soonest) = self.running.iter().filter_map(on_trial).min() else { return };
         // Rates on a shared link swing, so what has arrived is given up only for a clear gain.
         let latest = soonest * if is_slow { CLEAR_GAIN_ON_A_SLOW_LINK } else { CLEAR_GAIN };
         let contenders =
             self.running.iter().filter(|it| on_trial(it).is_some_and(|it| it <= latest));
-        let winner = contenders.max_by_key(|it| it.seen.0).map(|it| it.holder.clone());
+        let winner = contenders
+            .min_by_key(|it| it.size_bytes.saturating_sub(it.seen.0))
+            .map(|it| it.holder.clone());
         let loses =
             |it: &mut Attempt<F>| on_trial(it).is_some() && winner.as_ref() != Some(&it.holder);
         self.set_aside.extend(self.running.extract_if(.., loses).map(|attempt| attempt.holder));
@@ -171,7 +188,7 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
     fn is_late(&mut self, allows_hedge: impl Fn(Duration) -> bool) -> bool {
         let waited = self.last_asked.elapsed();
         let link_allows = || {
-            self.size_bytes <= ONE_ROUND_TRIP_BYTES
+            self.errand.size_bytes <= ONE_ROUND_TRIP_BYTES
                 || lock(self.link).allows_another(waited, Instant::now())
         };
         let Some(left) = self.soonest_end() else {
@@ -186,7 +203,7 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
 
     /// How long the best of the replies that are arriving still needs.
     fn soonest_end(&self) -> Option<Duration> {
-        self.running.iter().filter_map(|attempt| attempt.time_left(self.size_bytes)).min()
+        self.running.iter().filter_map(Attempt::time_left).min()
     }
 }
 
@@ -206,19 +223,19 @@ impl<F> Attempt<F> {
     }
 
     /// `None` unless its reply is arriving.
-    fn time_left(&self, size_bytes: usize) -> Option<Duration> {
+    fn time_left(&self) -> Option<Duration> {
         self.last_moved.filter(|at| at.elapsed() < STALL)?;
-        Some(self.time_left_at(self.bytes_per_s, size_bytes))
+        Some(self.time_left_at(self.bytes_per_s))
     }
 
     /// The same at its mean rate since it was asked for, whether or not it has paused.
-    fn mean_time_left(&self, size_bytes: usize) -> Duration {
-        self.time_left_at(self.seen.0 as f64 / self.asked_at.elapsed().as_secs_f64(), size_bytes)
+    fn mean_time_left(&self) -> Duration {
+        self.time_left_at(self.seen.0 as f64 / self.asked_at.elapsed().as_secs_f64())
     }
 
-    fn time_left_at(&self, bytes_per_s: f64, size_bytes: usize) -> Duration {
+    fn time_left_at(&self, bytes_per_s: f64) -> Duration {
         // What comes after the plaintext is short, but a node could dribble that too.
-        let left_bytes = size_bytes.saturating_sub(self.seen.0).max(1 << 10) as f64;
+        let left_bytes = self.size_bytes.saturating_sub(self.seen.0).max(1 << 10) as f64;
         Duration::from_secs_f64(left_bytes / bytes_per_s.max(1.0))
     }
 }

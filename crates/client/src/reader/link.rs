@@ -8,11 +8,9 @@ use net::Progress;
 use proof::CHUNK_BYTES;
 use tokio::time::Instant;
 
-use super::race::PATIENCE;
-
 /// A rate is remembered for one to two times this.
 const GENERATION: Duration = Duration::from_secs(10);
-/// No byte is passed on before its whole slice is here, and S3 clients wait a minute at most.
+/// A node holds a whole slice in memory until it has left, and a short one is checked in one step.
 const SLICE_TIME: Duration = Duration::from_secs(4);
 /// Long enough to give a rate, since replies arrive in frames of 64 KiB.
 const MIN_SLICE_BYTES: usize = 512 << 10;
@@ -24,6 +22,8 @@ const FIRST_AHEAD_BYTES: usize = 33 << 20;
 const FULL_BACKLOG: Duration = Duration::from_secs(3);
 /// With less than this arriving in all, the nodes are likelier to be at fault than the link.
 const SLOWEST_LINK_BYTES_PER_S: f64 = 250e3;
+/// Below this, a reply's frames are over a second apart.
+const SLOW_BYTES_PER_S: f64 = 65_536.0;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLES_KEPT: usize = 7;
 /// How long the first replies may take to show a slow link's rate.
@@ -100,9 +100,9 @@ impl Link {
         Some(self.share_bytes_per_s.map_or(best, |share| share.min(best)))
     }
 
-    /// Whether long replies have lately been arriving, and none at much more than the least rate.
+    /// Whether long replies have lately been arriving, and all of them slowly.
     pub(super) fn is_slow(&self, now: Instant) -> bool {
-        self.bytes_per_s(now).is_some_and(|rate| rate < f64::from(4 * PATIENCE.least_bytes_per_s))
+        self.bytes_per_s(now).is_some_and(|rate| rate < SLOW_BYTES_PER_S)
     }
 
     /// Whether a long reply may be asked of one more node. On a full link that only slows it. But a

@@ -7,29 +7,33 @@ mod crawl;
 mod file;
 mod heat;
 mod link;
+mod prefix;
 mod race;
 mod reputation;
 mod roots;
 mod search;
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
 use net::{Patience, Progress};
-use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeProof};
 use protocol::calls::node::{Chunks, Read};
 use protocol::calls::verifier::Parcel;
-use protocol::{Grant, PublicKey, SectorId, Signed};
-use tokio::sync::Semaphore;
+use protocol::{Grant, Peer, PublicKey, SectorId, Signed};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
 use self::atlas::Atlas;
 pub use self::cache::ReadCache;
 pub use self::file::ReadOptions;
 use self::link::Link;
+use self::prefix::{Checked, Prefix};
 use self::reputation::{Errand, Load, Reputations};
 use self::search::Search;
 use crate::{Network, NoAnswer};
@@ -43,7 +47,9 @@ const DEMANDS_AT_ONCE: usize = 4;
 /// A segment that has not begun to arrive by then waits at the verifiers for the next read.
 const DEMAND_PATIENCE: Patience =
     Patience { silence: Duration::from_secs(10), least_bytes_per_s: 128 << 10 };
-/// So many calls at once may each fall below the least rate on a link that is only full.
+/// An owner whose read falls behind this demands the segment as well, since its nodes may be dribbling.
+const LAGGING: Patience = Patience { silence: Duration::from_secs(60), least_bytes_per_s: 4 << 10 };
+/// So many calls at once may each lag on a link that is only full.
 const CROWD_CALLS: u32 = 64;
 
 /// Reads from whichever replica does best. Clones share what they learn.
@@ -140,65 +146,114 @@ impl Reader {
             grant: None,
         };
         let exact = |bytes: Bytes| root.matches(&bytes).then_some(bytes);
-        let errand = Errand { sector, segment: Some(index), load: Load::Large, size_bytes };
-        let read = self.race_or_search(errand, call, |got: Chunks| exact(got.bytes)).await;
-        self.or_demand(read, sector, index, exact).await
+        let errand = Errand {
+            sector,
+            segment: Some(index),
+            load: Load::Large,
+            size_bytes,
+            received_bytes: &<_>::default(),
+            prefix: None,
+        };
+        let read = self.race_or_search(errand, call, |got: Chunks| exact(got.bytes));
+        self.or_demand(Box::pin(read), errand, exact).await
     }
 
     /// Part of a batch with its proof, for the sector's owner or one of its nodes.
     pub async fn chunks(&self, span: &Span) -> Result<Chunks, ReadError> {
-        self.granted_chunks(span, None).await
+        self.granted_chunks(span, None, &Checked::default()).await
     }
 
     async fn granted_chunks(
         &self,
         span: &Span,
         grant: Option<&(Grant, protocol::Signature)>,
+        checked: &Checked,
     ) -> Result<Chunks, ReadError> {
         let &Span { sector, index, batch, ref chunks } = span;
         if chunks.is_empty() || chunks.end as usize > batch.size_bytes() / CHUNK_BYTES {
             return Err(ReadError::OutOfRange);
         }
         let me = self.0.network.key().public();
-        let call = |author, replica| Read {
+        let read_of = |author, replica, chunks| Read {
             replica,
             segment: index,
             batch: Some(batch),
-            chunks: chunks.clone(),
+            chunks,
             grant: grant.filter(|_| author != me).cloned().map(|(statement, signature)| Signed {
                 author,
                 statement,
                 signature,
             }),
         };
-        let check = |got: Chunks| {
-            let checked =
-                got.proof.verify(&batch.hash, batch.size_bytes(), chunks.clone(), &got.bytes);
-            checked.ok().map(|()| got)
+        let (prefix, owner) = (Prefix::new(span, checked), OnceLock::new());
+        let call = |author, replica| read_of(*owner.get_or_init(|| author), replica, prefix.rest());
+        let check = |got| prefix.complete(got);
+        let prove = |(node, replica), chunk| {
+            let call = owner.get().map(|owner| read_of(*owner, replica, chunk..chunk + 1));
+            async move { self.proof_from(&node, &call?).await }
         };
         let size_bytes = chunks.len() * CHUNK_BYTES;
         let is_large = size_bytes > ONE_ROUND_TRIP_BYTES.min(self.segment_bytes() / 4);
         let load = if is_large { Load::Large } else { Load::Small };
-        let errand = Errand { sector, segment: Some(index), load, size_bytes };
-        let read = self.race_or_search(errand, call, check).await;
+        let errand = Errand {
+            sector,
+            segment: Some(index),
+            load,
+            size_bytes,
+            received_bytes: &<_>::default(),
+            prefix: Some(&prefix),
+        };
+        let read = prefix.grow(|| self.race_or_search(errand, call, check), prove);
         let from_segment = |segment: Bytes| {
             let tree = DataTree::build(segment.get(batch.bytes())?).ok()?;
             let proof = tree.prove(chunks.clone()).ok()?;
             let start = batch.bytes().start + chunks.start as usize * CHUNK_BYTES;
             check(Chunks { bytes: segment.slice(start..start + size_bytes), proof })
         };
-        self.or_demand(read, sector, index, from_segment).await
+        self.or_demand(Box::pin(read), errand, from_segment).await
     }
 
-    /// If no node served a read, the sector's owner has verifiers fetch the whole segment.
+    async fn proof_from(&self, node: &Peer, read: &Read) -> Option<RangeProof> {
+        let client = self.0.network.client().reading_at_most(race::SPARE_REPLY_BYTES);
+        let reply = client.call_until_silent(node, read, race::SILENCE, &Progress::default()).await;
+        Some(reply.ok()?.ok()?.proof)
+    }
+
+    /// If a read lags, or no node serves it, the sector's owner has verifiers fetch the whole segment.
     async fn or_demand<T>(
         &self,
-        read: Result<T, ReadError>,
+        mut read: impl Future<Output = Result<T, ReadError>> + Unpin,
+        errand: Errand<'_>,
+        extract: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let has_failed = Notify::new();
+        let mut demand = pin!(async {
+            tokio::select! {
+                () = has_failed.notified() => {}
+                () = LAGGING.run_out(|| errand.received_bytes.load(Relaxed)) => {}
+            }
+            self.demand(errand.sector, errand.segment?, extract).await
+        });
+        tokio::select! {
+            biased;
+            read = &mut read => {
+                let Err(error @ ReadError::Unavailable { .. }) = read else { return read };
+                has_failed.notify_one();
+                demand.await.ok_or(error)
+            }
+            demanded = &mut demand => match demanded {
+                Some(extracted) => Ok(extracted),
+                None => read.await,
+            },
+        }
+    }
+
+    async fn demand<T>(
+        &self,
         sector: SectorId,
         index: u32,
         extract: impl Fn(Bytes) -> Option<T>,
-    ) -> Result<T, ReadError> {
-        let Err(error @ ReadError::Unavailable { .. }) = read else { return read };
+    ) -> Option<T> {
         let network = &self.0.network;
         let progress = Progress::default();
         let demand = async {
@@ -211,8 +266,8 @@ impl Reader {
         };
         tokio::select! {
             biased;
-            extracted = Box::pin(demand) => extracted.ok_or(error),
-            () = DEMAND_PATIENCE.run_out(|| network.parcel_bytes(&progress)) => Err(error),
+            extracted = Box::pin(demand) => extracted,
+            () = DEMAND_PATIENCE.run_out(|| network.parcel_bytes(&progress)) => None,
         }
     }
 

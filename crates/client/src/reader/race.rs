@@ -2,11 +2,12 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use daemon::lock;
 use futures::stream;
-use net::{Encoded, Patience, Progress};
+use net::Progress;
 use protocol::calls::node::NodeError;
 use protocol::{Call, Peer, PublicKey, ReplicaId, SectorInfo};
 use tokio::time::{Instant, sleep, timeout};
@@ -15,12 +16,8 @@ use super::heat::{Heat, Holder};
 use super::reputation::{Conduct, Errand};
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
 
-/// A call may take as long as the link needs. The rate is low, since many calls may share the link.
-pub(super) const PATIENCE: Patience =
-    Patience { silence: Duration::from_secs(15), least_bytes_per_s: 16 << 10 };
-/// The same while the link is slow. A reply then waits for seconds behind each frame of the others.
-const SLOW_LINK_PATIENCE: Patience =
-    Patience { silence: Duration::from_secs(45), least_bytes_per_s: 4 << 10 };
+/// A call fails after this much silence, and never for being slow.
+pub(super) const SILENCE: Duration = Duration::from_secs(15);
 /// How often the rate of a long reply is noted while it arrives.
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to keep coming back to nodes that say they are busy.
@@ -30,7 +27,7 @@ pub(super) const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
 /// How long a read that has failed everywhere waits to hear whether the sector has moved.
 const RELOCATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Room for roots, a proof and framing. A node is not let fill our memory with more.
-const SPARE_REPLY_BYTES: usize = 64 << 10;
+pub(super) const SPARE_REPLY_BYTES: usize = 64 << 10;
 
 /// Why a node, or all of them, gave nothing.
 pub(super) struct Miss {
@@ -49,7 +46,7 @@ impl Reader {
     /// The first reply that passes `check`. `call` is given the sector's owner and a replica.
     pub(super) async fn race<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
-        errand: Errand,
+        errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
         check: impl Fn(R) -> Option<T>,
     ) -> Result<T, ReadError> {
@@ -86,7 +83,7 @@ impl Reader {
     async fn heat<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         info: &SectorInfo,
-        errand: Errand,
+        errand: Errand<'_>,
         call: &impl Fn(PublicKey, ReplicaId) -> C,
         check: &impl Fn(R) -> Option<T>,
     ) -> Result<T, Miss> {
@@ -104,7 +101,7 @@ impl Reader {
             async move { self.try_node(&node, errand, call, check, &progress).await }
         };
         let allows_hedge = |waited| lock(&self.0.reputations).allows_hedge(waited);
-        let mut heat = Heat::new(&self.0.link, errand.size_bytes, hedge_after);
+        let mut heat = Heat::new(&self.0.link, errand, hedge_after);
         let outcome = heat.run(stream::iter(holders), attempt, allows_hedge).await;
         let nobody = || Miss { busy: false, reason: String::new() };
         let (winner, won) = outcome.map_err(|miss| miss.unwrap_or_else(nobody))?;
@@ -117,7 +114,7 @@ impl Reader {
     pub(super) async fn try_node<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         node: &Peer,
-        errand: Errand,
+        errand: Errand<'_>,
         call: C,
         check: &impl Fn(R) -> Option<T>,
         progress: &Progress,
@@ -126,19 +123,15 @@ impl Reader {
         let client = self.0.network.client().reading_at_most(errand.size_bytes + SPARE_REPLY_BYTES);
         let awaited = Arc::new(progress.clone());
         if errand.size_bytes > ONE_ROUND_TRIP_BYTES {
-            lock(&self.0.link).await_reply(&awaited, errand.size_bytes);
+            lock(&self.0.link).await_reply(&awaited, errand.left_bytes());
         }
-        let call = Encoded::new(&call);
-        let mut reply = pin!(async {
-            tokio::select! {
-                biased;
-                reply = client.call_patiently(node, &call, SLOW_LINK_PATIENCE, progress) => reply,
-                () = self.until_at_fault(progress) => Err(net::Error::TimedOut),
-            }
-        });
+        let mut reply = pin!(client.call_until_silent(node, &call, SILENCE, progress));
+        let mut counted_bytes = progress.received_bytes();
         let reply = loop {
             let reply = timeout(RATE_INTERVAL, &mut reply).await;
             self.note_rate(progress);
+            let earlier_bytes = std::mem::replace(&mut counted_bytes, progress.received_bytes());
+            errand.received_bytes.fetch_add(counted_bytes - earlier_bytes, Relaxed);
             if let Ok(reply) = reply {
                 break reply;
             }
@@ -164,16 +157,6 @@ impl Reader {
         Err(Miss { busy: conduct == Conduct::Busy, reason })
     }
 
-    /// Returns once a reply has fallen behind, and the link does not explain that.
-    async fn until_at_fault(&self, progress: &Progress) {
-        loop {
-            PATIENCE.run_out(|| progress.received_bytes()).await;
-            if !lock(&self.0.link).is_slow(Instant::now()) {
-                return;
-            }
-        }
-    }
-
     /// A short reply arrives in one burst, which says nothing of the link.
     fn note_rate(&self, progress: &Progress) {
         let Some(began) = progress.reply_began() else { return };
@@ -190,10 +173,10 @@ impl Reader {
 }
 
 /// Counts a call against a node for as long as it runs, however it ends.
-struct InFlight<'a>(&'a Reader, PublicKey, Errand);
+struct InFlight<'a>(&'a Reader, PublicKey, Errand<'a>);
 
 impl<'a> InFlight<'a> {
-    fn new(reader: &'a Reader, node: PublicKey, errand: Errand) -> Self {
+    fn new(reader: &'a Reader, node: PublicKey, errand: Errand<'a>) -> Self {
         lock(&reader.0.reputations).call_began(node, errand);
         Self(reader, node, errand)
     }

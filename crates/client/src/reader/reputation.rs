@@ -2,10 +2,13 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use protocol::{PublicKey, SeatInfo, SectorId};
 use tokio::time::Instant;
+
+use super::prefix::Prefix;
 
 /// A hedge costs a decode, so it waits at least about two decodes.
 const MIN_HEDGE_PER_MIB: Duration = Duration::from_millis(40);
@@ -46,15 +49,24 @@ impl Load {
 
 /// What a call is about. A node decodes a segment once for all the calls that it has for it.
 #[derive(Clone, Copy)]
-pub(super) struct Errand {
+pub(super) struct Errand<'a> {
     pub(super) sector: SectorId,
     pub(super) segment: Option<u32>,
     pub(super) load: Load,
     /// How much plaintext is asked for.
     pub(super) size_bytes: usize,
+    /// What all its calls have received, as of the last few seconds.
+    pub(super) received_bytes: &'a AtomicUsize,
+    /// What is in hand, for a read that can go on from there.
+    pub(super) prefix: Option<&'a Prefix<'a>>,
 }
 
-impl Errand {
+impl Errand<'_> {
+    /// How much a call that is made now asks for.
+    pub(super) fn left_bytes(self) -> usize {
+        self.size_bytes - self.prefix.map_or(0, Prefix::size_bytes)
+    }
+
     fn subject(self) -> Subject {
         (self.sector, self.segment)
     }
@@ -198,8 +210,14 @@ mod tests {
         let allowed = (0..1000).filter(|_| reputations.allows_hedge(late)).count();
         assert_eq!(allowed, HEDGES_SAVED as usize);
         assert!(reputations.allows_hedge(MAX_HEDGE));
-        let errand =
-            Errand { sector: SectorId(0), segment: Some(0), load: Load::Small, size_bytes: 0 };
+        let errand = Errand {
+            sector: SectorId(0),
+            segment: Some(0),
+            load: Load::Small,
+            size_bytes: 0,
+            received_bytes: &<_>::default(),
+            prefix: None,
+        };
         (0..ANSWERS_PER_HEDGE).for_each(|_| reputations.served(PublicKey([0; 32]), errand, late));
         assert!(reputations.allows_hedge(late) && !reputations.allows_hedge(late));
     }
@@ -209,7 +227,14 @@ mod tests {
         let reputations = Reputations::new(16 << 20);
         let wait = |size_bytes| {
             let sector = SectorId(0);
-            reputations.hedge_after(Errand { sector, segment: None, load: Load::Large, size_bytes })
+            reputations.hedge_after(Errand {
+                sector,
+                segment: None,
+                load: Load::Large,
+                size_bytes,
+                received_bytes: &<_>::default(),
+                prefix: None,
+            })
         };
         assert!(wait(1 << 20) < MAX_HEDGE / 2 && wait(16 << 20) > MAX_HEDGE * 9 / 10);
     }
@@ -226,11 +251,14 @@ mod tests {
             placeholders: <_>::default(),
         };
         let seats = [0, 1, 2].map(seat);
+        let received_bytes = &AtomicUsize::default();
         let errand = |index| Errand {
             sector: SectorId(0),
             segment: Some(index),
             load: Load::Small,
             size_bytes: 0,
+            received_bytes,
+            prefix: None,
         };
         let first = |reputations: &Reputations, index| {
             let mut ranked = seats.each_ref();

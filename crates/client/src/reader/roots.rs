@@ -26,7 +26,14 @@ impl Reader {
         root: &SectorRoot,
     ) -> Result<Vec<DataRoot>, ReadError> {
         let check = |roots: Roots| (SectorRoot::of(&roots.data) == *root).then_some(roots.data);
-        let errand = Errand { sector, segment: None, load: Load::Listing, size_bytes: 0 };
+        let errand = Errand {
+            sector,
+            segment: None,
+            load: Load::Listing,
+            size_bytes: 0,
+            received_bytes: &<_>::default(),
+            prefix: None,
+        };
         match self.race(errand, |_, replica| ListRoots { replica, segments }, check).await {
             Err(error @ ReadError::Unavailable { .. }) => {
                 if let Some(roots) = self.roots_on_ledger(sector, segments, root).await {

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use daemon::lock;
-use futures::stream;
+use futures::{StreamExt, stream};
 use net::Progress;
 use protocol::calls::directory::MAX_LISTED_NODES;
 use protocol::calls::node::NodeError;
@@ -28,6 +28,7 @@ use super::{ReadError, Reader};
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// After such a timeout, reads go to the nodes first for this long.
 const LEDGER_BACKOFF: Duration = Duration::from_secs(300);
+/// No further holder is looked for after this long.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(600);
 const CONCURRENT_SEARCHES: usize = 8;
 /// How long one claimant may be silent before the crawl looks for another as well.
@@ -141,7 +142,7 @@ impl Reader {
     /// Like [`Reader::race`], but falls back on a search where one is allowed.
     pub(super) async fn race_or_search<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
-        errand: Errand,
+        errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
         check: impl Fn(R) -> Option<T>,
     ) -> Result<T, ReadError> {
@@ -196,7 +197,7 @@ impl Reader {
     /// Tries each node that claims to hold the sector, until one gives the right bytes.
     async fn search<T, F: Future<Output = Result<T, Miss>>>(
         &self,
-        errand: Errand,
+        errand: Errand<'_>,
         sector: &Sector,
         attempt: impl Fn(Holder, Progress) -> F,
     ) -> Result<T, ReadError> {
@@ -205,23 +206,25 @@ impl Reader {
         let mut claimants =
             Claimants { reader: self, id, sector, tried_source: None, crawl: None, found: vec![] };
         let outcome = {
-            let holders = pin!(stream::unfold(&mut claimants, |claimants| async {
-                Some((claimants.next().await?, claimants))
-            }));
-            let mut heat = Heat::new(&self.0.link, errand.size_bytes, delay);
-            timeout(SEARCH_TIMEOUT, heat.run(holders, attempt, |_| true)).await
+            let holders = pin!(
+                stream::unfold(&mut claimants, |claimants| async {
+                    Some((claimants.next().await?, claimants))
+                })
+                .take_until(sleep(SEARCH_TIMEOUT))
+            );
+            let mut heat = Heat::new(&self.0.link, errand, delay);
+            heat.run(holders, attempt, |_| true).await
         };
         let last = match outcome {
-            Ok(Ok((source, read))) => {
+            Ok((source, read)) => {
                 *lock(&sector.source) = Some(source);
                 return Ok(read);
             }
-            Ok(Err(Some(miss))) => miss.reason,
-            Ok(Err(None)) => {
+            Err(Some(miss)) => miss.reason,
+            Err(None) => {
                 let answered = claimants.crawl.map_or(0, |(crawl, ..)| crawl.answered);
                 return Err(ReadError::NoHolder { sector: id, answered });
             }
-            Err(_) => "the search timed out".into(),
         };
         Err(ReadError::Unavailable { sector: id, last })
     }
@@ -229,7 +232,7 @@ impl Reader {
     async fn try_until_not_busy<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         node: &Peer,
-        errand: Errand,
+        errand: Errand<'_>,
         call: impl Fn() -> C,
         check: &impl Fn(R) -> Option<T>,
         progress: &Progress,

@@ -61,6 +61,7 @@ struct Account {
     reserve: Allowance,
     open_calls: Allowance,
     refilled_at: Instant,
+    received_bytes: usize,
     records: Records,
     frames: Frames,
     /// The bytes of whole records that have not come out of TLS.
@@ -69,6 +70,13 @@ struct Account {
     calls_since_flush: usize,
     has_given_up_a_call: bool,
     is_exceeded: bool,
+}
+
+/// What a connection has received so far.
+pub(crate) struct Arrivals {
+    pub(crate) bytes: usize,
+    /// Whether those bytes end within a frame or a TLS record.
+    pub(crate) is_mid_frame: bool,
 }
 
 /// A call whose reply may come. Dropping it takes back what the reply did not use.
@@ -96,6 +104,7 @@ impl Inflow {
             reserve,
             open_calls: Allowance::default(),
             refilled_at: Instant::now(),
+            received_bytes: 0,
             records: Records::new(),
             frames: if is_server { Frames::after_preface() } else { Frames::new() },
             hidden_bytes: 0,
@@ -117,6 +126,12 @@ impl Inflow {
         account.open_calls.bytes += earned.bytes;
         account.earn(earned);
         Expected { inflow: self, earned, is_given_up: true }
+    }
+
+    pub(crate) fn arrivals(&self) -> Arrivals {
+        let account = lock(&self.0);
+        let is_mid_frame = account.records.is_mid_piece() || account.frames.is_mid_piece();
+        Arrivals { bytes: account.received_bytes, is_mid_frame }
     }
 
     fn has_open_calls(&self) -> bool {
@@ -176,6 +191,7 @@ impl Account {
 
     fn count_ciphertext(&mut self, bytes: &[u8]) -> io::Result<()> {
         let (records, content_bytes) = self.records.count(bytes);
+        self.received_bytes += bytes.len();
         self.hidden_bytes += content_bytes;
         self.left.effort -= PIECE_EFFORT * records as i64;
         if !self.is_server {

@@ -34,6 +34,10 @@ impl<const N: usize> Pieces<N> {
         Self { header: [0; N], header_bytes: 0, rest_bytes: 0 }
     }
 
+    pub(super) fn is_mid_piece(&self) -> bool {
+        self.header_bytes > 0
+    }
+
     /// Tells `note` of each piece's header, how much of its rest is here, and whether that ends it.
     fn walk(
         &mut self,
