@@ -228,3 +228,4 @@ These are fixed, or went with the code that had them:
 - [With every node dead, an upload could wait for ever](bug-upload-waits-for-dead-nodes.md)
 - [`/_ready` hung behind one silent connection to PostgreSQL](bug-ready-hangs-with-the-database.md)
 - [A PUT was taken for a retry, although the file's tags had changed](bug-put-joined-past-new-tags.md)
+- [A rebuild doubted files although every tombstone had been kept](bug-needless-doubts.md)

@@ -15,7 +15,7 @@
 The doubt is written to the same file before anything is read, so a crash or a second rebuild keeps it. A doubted file is not charged for, so its paid time goes on marking it.
 
 **The first version lost data.** It did not renew a doubted file at all. In an independent check, a sector was dark for over a term, so that nothing could be charged or recorded, and the catalogue was then wiped. The rebuild doubted all 11 live files, and they ended half a term later. The gateway now keeps a doubted file's sectors at its own cost, until the tenant copies or deletes it. `a_file_in_doubt_is_kept_after_its_sectors_would_have_ended` holds that, and fails without the fix.
-The doubt was needless there, since the gateway had kept every sector throughout. The usage file's dates stand still while the catalogue has a gap. Moving them on whenever all sectors have been renewed should avoid that, and has not been tried.
+The doubt was needless there, since the gateway had kept every sector throughout. That had [a cause of its own](bug-needless-doubts.md).
 
 ## Buckets, settings and tags
 

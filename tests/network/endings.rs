@@ -49,7 +49,7 @@ pub(crate) async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>
     let (to, amount) = (network.key().public(), Credits(1 << 40));
     network.submit(Action::Issue { to, amount }).await.unwrap();
     for sector in sectors {
-        network.submit(Action::Renew { sector, ends: Window(1000) }).await.unwrap();
+        network.renew(sector, Window(1000)).await.unwrap();
     }
 }
 

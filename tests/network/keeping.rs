@@ -6,15 +6,15 @@ use std::fs;
 use client::s3::{Credentials, S3};
 use futures::future::join_all;
 use gateway::{Access, Scope, Tenants};
-use protocol::calls::question::Locate;
-use protocol::{Profile, Receipt, Window};
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Committee, Profile, Receipt, SectorId, SectorInfo, Window};
 use rig::{
     BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
 };
 
 use crate::damage::three_nodes;
-use crate::endings::{close_sectors, sectors_of};
+use crate::endings::{close_sectors, renew_all, sectors_of};
 use crate::gateways::{first_answer, s3api_at};
 use crate::s3::{assert_refused, config, usage};
 
@@ -117,6 +117,85 @@ async fn files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_c
     assert!(s3api_at(&rig, 0, &["get-bucket-tagging"]).await.ok().contains("\"b\""));
     rig.nodes()[0].restart().await;
     wait_for("the charge", async || usage(&rig).spent >= spent + price).await;
+}
+
+/// Starts a gateway that has been killed, without its catalogue, once a window is over.
+async fn rebuild_after(rig: &Rig, window: Window) {
+    wait_for("the window to end", async || rig.status().await.window > window).await;
+    rig.gateways()[0].empty_data_dir();
+    rig.gateways()[0].restart().await;
+}
+
+/// Deletes one of two files that a stranger keeps. The gateway can save nothing after that, so it
+/// renews the deletion's sector, and is killed as soon as it has. Gives that sector as it first was.
+async fn kill_after_renewing_a_deletion(rig: &Rig) -> SectorInfo {
+    rig.save("live", &"live".into()).await;
+    rig.save("deleted", &"old".into()).await;
+    close_sectors(rig).await;
+    renew_all(rig).await;
+    rig.s3().delete(BUCKET, "deleted").await.unwrap();
+    close_sectors(rig).await;
+    rig.wait_until_sealed().await;
+    rig.nodes()[0].kill().await;
+
+    let (network, gateway) = (rig.network(), &rig.gateways()[0]);
+    let locate = async |id| network.ask(&Locate(id), PATIENCE).await.unwrap();
+    let all = SectorsOf { owner: gateway.id, from: SectorId(0) };
+    let all = network.ask(&all, PATIENCE).await.unwrap().sectors;
+    let all = join_all(all.into_iter().map(&locate)).await.into_iter().flatten();
+    let sector = all.filter(|it| it.segments > 0).min_by_key(|it| it.ends).unwrap();
+    wait_for("a renewal", async || locate(sector.id).await.unwrap().ends > sector.ends).await;
+    gateway.kill().await;
+    sector
+}
+
+#[tokio::test]
+async fn a_rebuild_doubts_no_file_if_the_gateway_died_just_after_renewing_a_deletion() {
+    let rig = with_short_terms().await;
+    let deletion = kill_after_renewing_a_deletion(&rig).await;
+    // The rebuild may now take any time.
+    renew_all(&rig).await;
+    rebuild_after(&rig, deletion.ends).await;
+    assert_eq!(first_answer(&rig.s3(), "deleted").await, None);
+    assert_eq!(rig.read("live").await.unwrap(), b"live"[..]);
+}
+
+#[tokio::test]
+async fn but_it_shows_no_deleted_file_once_that_renewal_has_run_out() {
+    let rig = with_short_terms().await;
+    let (network, deletion) = (rig.network(), kill_after_renewing_a_deletion(&rig).await);
+    let has_ended = async || {
+        network.ask_until(Committee::quorum, &Locate(deletion.id), PATIENCE).await == Ok(None)
+    };
+    wait_for("the deletion to end", has_ended).await;
+    rebuild_after(&rig, deletion.ends).await;
+    assert_eq!(first_answer(&rig.s3(), "never saved").await, None);
+    let doubt = rig.read("deleted").await.expect_err("a deleted file is back").to_string();
+    assert!(doubt.contains("by its version id"), "{doubt}");
+}
+
+#[tokio::test]
+async fn a_rebuild_doubts_no_file_although_a_sector_was_unread_for_over_a_term() {
+    let rig = with_short_terms().await;
+    let s3 = rig.s3();
+    rig.save("live", &"live".into()).await;
+    rig.save("deleted", &"old".into()).await;
+    renew_all(&rig).await;
+    let (lit_nodes, dark_nodes) = move_to_new_nodes(&rig).await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
+    let first_end = rig.status().await.window.after(rig.profile().term_windows + 1);
+    join_all(dark_nodes.iter().map(Process::kill)).await;
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+
+    wait_for("the deletion's first term to end", async || rig.status().await.window > first_end)
+        .await;
+    rig.gateways()[0].kill().await;
+    renew_all(&rig).await;
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    rebuild_after(&rig, first_end).await;
+    assert_eq!(first_answer(&s3, "deleted").await, None);
+    assert_eq!(rig.read("live").await.unwrap(), b"live"[..]);
 }
 
 #[tokio::test]

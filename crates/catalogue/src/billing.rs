@@ -6,12 +6,11 @@
 //! catalogue, the files fall due again. So a statement also has the sums of recent renewals, and
 //! what a rebuild does not find of them is given back.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use metadata::Metadata;
 use metadata::names::Serial;
-use protocol::{Credits, Window};
+use protocol::{Credits, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, Row, all, exists, first, run};
@@ -51,17 +50,23 @@ pub struct Statement {
     /// See [`Catalogue::doubt_entries_below`].
     #[serde(default)]
     pub doubted_below: Serial,
+    #[serde(default)]
+    pub tombstones_extension: Extension,
+    #[serde(default)]
+    pub changes_extension: Extension,
+}
+
+/// A later window for one of a statement's dates, which holds while the ledger has all these sectors.
+/// It is written before they are renewed, so it is true wherever a crash interrupts that.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extension {
+    pub until: Window,
+    pub sectors: BTreeSet<SectorId>,
 }
 
 impl Catalogue {
     pub async fn usage(&self, tenant: String) -> Result<Usage> {
         self.db.read(move |db| usage(db, &tenant)).await
-    }
-
-    /// For when the sectors of all buckets' entries, settings and tags have been renewed until this
-    /// window, since they could not be saved again. The next statement says so.
-    pub fn note_changes_kept(&self, until: Window) {
-        self.changes_kept_until.fetch_max(until.0, Ordering::Relaxed);
     }
 
     /// Returns `None` if nothing has changed since the `last` statement, or if the catalogue has a
@@ -72,7 +77,6 @@ impl Catalogue {
         last: Statement,
         next_end: Window,
     ) -> Result<Option<Statement>> {
-        let kept_until = Window(self.changes_kept_until.load(Ordering::Relaxed));
         let doubted_below = self.doubted_below.get().max(last.doubted_below);
         let write = move |db: Db| {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
@@ -81,7 +85,7 @@ impl Catalogue {
             let sql = "SELECT ends FROM burials ORDER BY ends LIMIT 1";
             let first_end = first(db, sql, (), |row| row.get(0))?.unwrap_or(next_end);
             let tombstones_last_until = first_end.min(next_end).max(last.tombstones_last_until);
-            let first_end = burials::first_end_of_changes(db)?.unwrap_or(next_end).max(kept_until);
+            let first_end = burials::first_end_of_changes(db)?.unwrap_or(next_end);
             let changes_last_until = first_end.min(next_end).max(last.changes_last_until);
             let mut statement = Statement {
                 tenants,

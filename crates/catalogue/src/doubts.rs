@@ -20,7 +20,7 @@ use protocol::Window;
 use super::sql::{Db, all, exists, first, run};
 use super::{Catalogue, Result, SettingsEntry, Version, schema, serials};
 
-/// Saves a query for each request. The serial rises only while no gateway is level.
+/// Saves a query for each request. Each heartbeat refreshes it.
 #[derive(Clone, Default)]
 pub(crate) struct DoubtedBelow(Arc<AtomicI64>);
 

@@ -55,8 +55,8 @@ use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
 use protocol::Credits;
 
-pub use self::billing::Statement;
 pub use self::billing::Usage;
+pub use self::billing::{Extension, Statement};
 pub use self::bookmark::{Bookmark, Progress};
 pub use self::burials::{NeededEntry, Tombstone};
 use self::database::Database;
@@ -82,8 +82,6 @@ pub struct Catalogue {
     /// See [`Catalogue::doubt_files_paid_before`].
     doubted_before: AtomicU32,
     doubted_below: DoubtedBelow,
-    /// See [`Catalogue::note_changes_kept`].
-    changes_kept_until: AtomicU32,
     incomplete: IncompleteCache,
     known_buckets: Mutex<HashSet<Bucket>>,
     /// The least serial that this gateway has newly recorded since the rescue last asked.
@@ -122,7 +120,6 @@ impl Catalogue {
             doubting,
             doubted_before,
             doubted_below,
-            changes_kept_until: AtomicU32::default(),
             incomplete,
             known_buckets,
             oldest_news,

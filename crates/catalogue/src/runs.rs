@@ -85,7 +85,7 @@ impl Catalogue {
         beats: i64,
         silent: Vec<Run>,
     ) -> Result<Option<Vec<Run>>> {
-        let incomplete = self.incomplete.clone();
+        let (incomplete, doubted_below) = (self.incomplete.clone(), self.doubted_below.clone());
         let write = move |db: Db| {
             let sql =
                 "UPDATE runs SET beats = beats + 1 WHERE id = ?1 AND beats >= ?2 AND retired = 0";
@@ -93,6 +93,7 @@ impl Catalogue {
                 return Ok(None);
             }
             incomplete.refresh(db)?;
+            doubted_below.refresh(db)?;
             for peer in silent {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;

@@ -2,13 +2,15 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use catalogue::Statement;
 use protocol::PublicKey;
+use tokio::sync::{Mutex, MutexGuard};
 
 /// It is beside the tenants' file, which has the other side of their accounts and is backed up.
 #[derive(Clone)]
-pub(crate) struct StatementFile(PathBuf);
+pub(crate) struct StatementFile(PathBuf, Arc<Mutex<()>>);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -22,7 +24,12 @@ pub struct StatementError {
 
 impl StatementFile {
     pub(crate) fn beside(tenants_file: &Path, gateway: PublicKey) -> Self {
-        Self(tenants_file.with_file_name(format!("usage-{gateway}.json")))
+        Self(tenants_file.with_file_name(format!("usage-{gateway}.json")), Arc::default())
+    }
+
+    /// A job holds this from its read to its write, or it could undo another job's change.
+    pub(crate) async fn lock(&self) -> MutexGuard<'_, ()> {
+        self.1.lock().await
     }
 
     /// With no file, this is a statement that counts nothing.

@@ -36,8 +36,6 @@ async fn a_statement_vouches_for_changes_only_while_they_all_last(site: Site) {
         catalogue.record(saved_in(version as u64, ends, label).await).await.unwrap();
         assert_eq!(vouched().await, Window(expected));
     }
-    catalogue.note_changes_kept(Window(65));
-    assert_eq!(vouched().await, Window(65));
 }
 
 async fn a_bucket_is_doubted_unless_it_has_a_certain_file_or_a_later_write(site: Site) {

@@ -148,6 +148,7 @@ impl Accounts {
         if !self.leadership.is_leader() {
             return Ok(());
         }
+        let _editing = self.statements.lock().await;
         let (last, next_end) = (
             self.statements.read().await?,
             self.leadership.window().after(self.profile.term_windows),

@@ -7,6 +7,7 @@
 //!
 //! What cannot be read at a start is kept as [`Gap`]s, which are retried while the gateways serve.
 
+mod doubts;
 mod read_back;
 
 use std::collections::BTreeSet;
@@ -117,29 +118,15 @@ impl Recovery {
         Ok(self.catalogue.forget_runs(retired).await?)
     }
 
-    /// Gives the last statement, once it says what may have been hidden or replaced by entries that
-    /// ended before this catalogue could read them. Every later rebuild must doubt that too.
+    /// Gives the last statement, once it has the doubts that this start calls for.
     async fn note_missed_entries(&self, survey: &Survey) -> Result<Statement, CatchUpError> {
-        let (mut statement, now) = (self.statements.read().await?, self.network.time().await?);
-        let claimed = self.catalogue.claimed_sectors().await?;
-        let is_behind = self.catalogue.is_behind(&statement).await?
-            || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector));
-        let outlived = self.schedule.outlived_tombstone_before(now.window);
-        let Some(window) = outlived.filter(|_| is_behind) else { return Ok(statement) };
-        let last = statement.clone();
-        if last.tombstones_last_until < now.window {
-            tracing::warn!(
-                "nothing shows that a gateway has kept the tombstones until now, so files whose \
-                 paid time is over will not be served by name"
-            );
-            statement.doubted_before = window;
-        }
-        if last.changes_last_until < now.window {
-            tracing::warn!(
-                "nothing shows that a gateway has kept every change to buckets, settings and tags \
-                 until now, so tenants must confirm them, and no bucket is public until then"
-            );
-            statement.doubted_below = self.catalogue.serial_above_earlier_writes().await?;
+        let last = self.statements.read().await?;
+        let (mut statement, claimed) = (last.clone(), self.catalogue.claimed_sectors().await?);
+        if self.catalogue.is_behind(&last).await?
+            || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector))
+            || self.catalogue.gaps().await?.iter().any(|gap| gap.horizon.is_some())
+        {
+            self.add_doubts(&mut statement).await?;
         }
         if statement != last {
             self.statements.write(statement.clone()).await?;

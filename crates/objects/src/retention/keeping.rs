@@ -4,23 +4,13 @@
 //! Renewing a sector needs neither. So these jobs charge nobody, save nothing, and wait for no job
 //! that does.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use catalogue::{NeededEntry, Term};
-use daemon::lock;
 use futures::{StreamExt, stream};
 use metadata::names::{Bucket, Serial};
-use protocol::calls::question::{Locate, SectorsOf};
-use protocol::{Credits, SectorId, Window};
+use protocol::{Credits, Window};
 
 use super::Retention;
 use super::renewal::BUCKETS_AT_ONCE;
-use crate::context::ASK_TIMEOUT;
-use crate::expiry::{Ends, SECTORS_AT_ONCE};
 use crate::failure::Failure;
-
-/// Ample time for an entry to be saved, if anything can be.
-const RESAVE_SLOTS: u32 = 3;
 
 impl Retention {
     /// Renews the sectors of listed files that would end before their paid time does. That happens
@@ -96,85 +86,5 @@ impl Retention {
             after = Some(last);
         }
         outcome
-    }
-
-    /// Renews the sectors of small entries that should have been saved again by now. Otherwise what
-    /// they hide or replace could outlast them, and show again after a rebuild.
-    pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
-        let (mut outcome, known) = (Ok(()), &Ends::default());
-        let (mut has_waited, mut has_every_change) = (false, true);
-        let kept_until = self.schedule.overdue_by(self.leadership.window());
-        for kind in NeededEntry::ALL {
-            // An end of 0 is one that has not been looked up, which is about to be put right unless
-            // nothing can be saved.
-            let mut after = Term { version: Serial(0), ends: Window(self.archive.ready().into()) };
-            while self.leadership.is_leader() {
-                let now = self.network.time().await?.window;
-                let entries =
-                    self.catalogue.needed_entries(kind, self.schedule.overdue_by(now), after);
-                let entries = entries.await?;
-                let Some(&last) = entries.last() else { break };
-                // They may be being saved again just now, and their sectors can then be left to end.
-                if !std::mem::replace(&mut has_waited, true) {
-                    tokio::time::sleep(self.profile.slot() * RESAVE_SLOTS).await;
-                    continue;
-                }
-                let mut sectors = BTreeSet::new();
-                for Term { version, .. } in entries {
-                    let mut copies = vec![self.expiry.sector_ends(version, known).await?];
-                    if kind == NeededEntry::Tombstone {
-                        copies.push(self.expiry.sector_ends(version.just_before(), known).await?);
-                    }
-                    let longest =
-                        copies.into_iter().flatten().max_by_key(|it| it.values().min().copied());
-                    has_every_change &= longest.is_some() || kind == NeededEntry::Tombstone;
-                    sectors.extend(longest.into_iter().flat_map(BTreeMap::into_keys));
-                }
-                (after, outcome) = (last, outcome.and(self.keep_sectors(sectors, now).await));
-            }
-        }
-        outcome?;
-        if has_waited && has_every_change && self.leadership.is_leader() {
-            self.catalogue.note_changes_kept(kept_until);
-            self.accounts.save_usage().await?;
-        }
-        Ok(())
-    }
-
-    /// While the catalogue has a gap, any sector may hold a piece of a file that it does not list.
-    /// So none is left to end. That takes a question about every sector, and is done seldom.
-    pub(crate) async fn keep_unread_files(&self) -> Result<(), Failure> {
-        if !self.leadership.is_leader() || self.catalogue.incomplete().is_none() {
-            return Ok(());
-        }
-        let now = self.network.time().await?.window;
-        if now < *lock(&self.next_look_at_sectors) {
-            return Ok(());
-        }
-        let (mut next, mut outcome) = (Some(SectorId(0)), Ok(()));
-        while let Some(from) = next {
-            let question = SectorsOf { owner: self.network.key().public(), from };
-            let page = self.network.ask(&question, ASK_TIMEOUT).await?;
-            let sectors = page.sectors.into_iter().collect();
-            (next, outcome) = (page.next, outcome.and(self.keep_sectors(sectors, now).await));
-        }
-        outcome?;
-        *lock(&self.next_look_at_sectors) = self.schedule.next_look(now);
-        Ok(())
-    }
-
-    /// Renews for a short time those that are about to end. One failure does not stop the rest.
-    async fn keep_sectors(&self, sectors: BTreeSet<SectorId>, now: Window) -> Result<(), Failure> {
-        let kept = stream::iter(sectors).map(|id| self.keep_sector(id, now));
-        kept.buffer_unordered(SECTORS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
-    }
-
-    async fn keep_sector(&self, id: SectorId, now: Window) -> Result<(), Failure> {
-        match self.network.ask(&Locate(id), ASK_TIMEOUT).await? {
-            Some(sector) if sector.segments > 0 && sector.ends <= self.schedule.overdue_by(now) => {
-                self.renew_sector(id, self.schedule.due_by(now).after(1)).await
-            }
-            _ => Ok(()),
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! Keeping on the network what must stay there. Only the leader does this, apart from a renewal that
 //! a tenant asks for.
 
+mod entries;
 mod keeping;
 mod refresh;
 mod renewal;
@@ -25,6 +26,7 @@ use crate::expiry::Expiry;
 use crate::leadership::Leadership;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
+use crate::statements::StatementFile;
 use crate::writes::Writes;
 
 /// Renews, refreshes and rescues what is saved.
@@ -36,6 +38,7 @@ pub struct Retention {
     profile: Profile,
     schedule: Schedule,
     run: RunId,
+    statements: StatementFile,
     leadership: Arc<Leadership>,
     expiry: Arc<Expiry>,
     recovery: Arc<Recovery>,
@@ -64,6 +67,7 @@ impl Retention {
             profile: handles.profile.clone(),
             schedule: handles.schedule,
             run: handles.run,
+            statements: handles.statements.clone(),
             leadership: leadership.clone(),
             expiry: expiry.clone(),
             recovery: recovery.clone(),
