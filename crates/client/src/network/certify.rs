@@ -76,26 +76,33 @@ impl Network {
         placed: PlacedBatch,
         on_share: impl Fn(),
     ) -> Result<Certified<Saved>, CertifyBatchError> {
+        self.witnessed(|| self.fetch_batch_certificate(sector, placed, &on_share)).await
+    }
+
+    /// The same without waiting for our marks to be safe, for a caller that acknowledges nothing.
+    pub async fn fetch_batch_certificate(
+        &self,
+        sector: SectorId,
+        placed: PlacedBatch,
+        on_share: impl Fn(),
+    ) -> Result<Certified<Saved>, CertifyBatchError> {
         let call = CertifyBatch { sector, placed };
-        let settled = || {
-            self.canvass(&call, self.patience(), |heard, newest| match newest {
-                Ok(Endorsed { statement, .. }) => {
-                    // The network has signed many statements, and a liar could replay its shares.
-                    if statement.sector != sector || statement.contents != Contents::Batch(placed) {
-                        return None;
-                    }
-                    on_share();
-                    let same =
-                        heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
-                    self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
+        let settled = self.canvass(&call, self.patience(), |heard, newest| match newest {
+            Ok(Endorsed { statement, .. }) => {
+                // The network has signed many statements, and a liar could replay its shares.
+                if statement.sector != sector || statement.contents != Contents::Batch(placed) {
+                    return None;
                 }
-                Err(reason) => {
-                    let agreeing = heard.one_each(|a| a.as_ref().err() == Some(reason)).count();
-                    (agreeing >= heard.committee.one_honest()).then_some(Err(*reason))
-                }
-            })
-        };
-        Ok(self.witnessed(settled).await??)
+                on_share();
+                let same = heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
+                self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
+            }
+            Err(reason) => {
+                let agreeing = heard.one_each(|a| a.as_ref().err() == Some(reason)).count();
+                (agreeing >= heard.committee.one_honest()).then_some(Err(*reason))
+            }
+        });
+        Ok(settled.await??)
     }
 
     /// The word of 2f+1 current verifiers, given after this call began, on what may be deleted of

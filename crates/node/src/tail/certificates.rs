@@ -41,7 +41,11 @@ impl TailKeeper {
 
     /// Returns the batch if its certificate is now on the disk.
     async fn fetch_certificate(&self, key: BatchKey) -> Option<BatchKey> {
-        let certificate = self.network.certify_batch(key.replica.sector, key.placed).await.ok()?;
+        let certificate = self
+            .network
+            .fetch_batch_certificate(key.replica.sector, key.placed, || {})
+            .await
+            .ok()?;
         let masked = self.masked.clone();
         let kept = blocking(move || masked.batches.keep_certificate(&key, &certificate)).await;
         if let Err(error) = &kept
