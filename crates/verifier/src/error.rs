@@ -35,9 +35,9 @@ pub enum Error {
     /// See [`StoreError`].
     #[error(transparent)]
     Store(#[from] StoreError),
-    /// The network has signed for another block than the one in our log.
+    /// We have signed for another block than the one in our log.
     #[error(
-        "the ledger has forked: a witness holds the network's signature on another block {0} than \
+        "the ledger has forked: a witness holds this verifier's signature on another block {0} than \
          this verifier has, so the verifiers were put back to an older copy of `secrets_dir`. It \
          will not run on this copy. Stop all verifiers and bring back their latest `secrets_dir`. \
          If those are lost, this network can never sign again: nodes keep every file, so read them \

@@ -101,7 +101,7 @@ async fn warn_of_losses(shared: &Shared) {
         if shared.has_lost_history.load(Ordering::Relaxed) {
             let advice = match witnessed > shared.watermark.height() {
                 true => {
-                    "the verifiers have been rolled back: a witness holds the network's signature on a \
+                    "the verifiers have been rolled back: a witness holds this verifier's signature on a \
                      later block than they have, so this one neither votes nor answers. Bring back \
                      their latest `secrets_dir`. If they are back already, the witness has seen a fork: see \
                      docs/deploy.md. If they are lost, read the files by receipt or \
