@@ -342,6 +342,34 @@ async fn a_gateway_is_not_ready_once_postgres_has_stopped() {
 }
 
 #[tokio::test]
+async fn gateways_ride_out_closed_connections_and_restarts_of_postgres_with_a_verifier_down() {
+    let (rig, is_over) = (pair(true).await, AtomicBool::new(false));
+    let (postgres, keys) = (rig.postgres().unwrap(), ["k", "kk", "kkk", "kkkk"]);
+    rig.verifiers()[0].kill().await;
+    let close_all = || {
+        postgres.run(
+            "SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+             WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()",
+        );
+    };
+    let crash = || {
+        postgres.kill();
+        postgres.restart();
+    };
+    let lease = || postgres.run("SELECT lease FROM head");
+    let before = lease();
+    let harm = async {
+        for harm in [&close_all as &dyn Fn(), &crash, &|| is_over.store(true, Ordering::Relaxed)] {
+            let wanted = usage(&rig).versions + 8;
+            wait_for("saves", async || usage(&rig).versions >= wanted).await;
+            harm();
+        }
+    };
+    tokio::join!(join_all(keys.map(|key| write_and_check(&rig, key, &is_over))), harm);
+    assert_eq!(lease(), before, "the gateways started afresh");
+}
+
+#[tokio::test]
 async fn postgres_may_come_back_old_or_empty_under_running_gateways() {
     let (rig, early, late) = (pair(true).await, random_bytes(1000), random_bytes(100_000));
     let (postgres, clients) = (rig.postgres().unwrap(), [rig.s3_at(0), rig.s3_at(1)]);

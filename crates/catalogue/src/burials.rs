@@ -86,7 +86,7 @@ impl Catalogue {
     /// Notes how long the tombstone is now sure to last, unless the key has been written since.
     pub async fn extend_tombstone(&self, tombstone: Tombstone, ends: Window) -> Result<()> {
         let write = move |db: Db| {
-            let Tombstone { name, newest } = tombstone;
+            let Tombstone { name, newest } = &tombstone;
             let sql = "UPDATE burials SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND newest = ?3";
             run(db, sql, (buckets::id(db, &name.bucket)?, name.key.as_bytes(), newest.0, ends.0))
         };

@@ -1,34 +1,39 @@
 //! Either database behind two calls: `read` on a pool of connections that never wait for a writer,
-//! and `write` on one thread, which syncs once for all the writes that arrived during the last sync.
+//! and `write` on one thread.
 //!
-//! Every connection is made at the start, and none is ever made again. So whatever this says comes
-//! from the database that it first met, and never from a backup that has taken that one's place.
+//! A call whose connection breaks is made again on a new one, but only once that is
+//! [known](super::continuity) to lead to the same database, and not to a backup in its place.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
-use std::{iter, thread};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use daemon::lock;
 use futures::FutureExt;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
+use super::continuity::{Landmark, RECONNECT_PAUSE};
 use super::link::Link;
 use super::postgres::Postgres;
-use super::sql::{Connection, Db, changes, run};
+use super::sql::{Connection, Db};
 use super::sqlite::Sqlite;
-use super::{CatalogueError, Result};
+use super::writer::{self, Job, Shared, WRITES_PER_COMMIT, Writer};
+use super::{CatalogueError, Result, RunId};
+
 const READERS: usize = 8;
-/// Few enough that other gateways soon get their turn.
-const WRITES_PER_COMMIT: usize = 256;
+/// How long a call waits for a database that is out of reach. Stock clients wait longer.
+pub(crate) const OUTAGE_PATIENCE: Duration = Duration::from_secs(20);
 
 type Labels = [(&'static str, &'static str); 1];
-/// Does its work, and returns the means to tell its caller how the commit went.
-type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>) + Send> + Send>;
+
+/// A connection for reading, and the generation of the writer that vouched for it.
+struct Reader(Box<dyn Connection>, u64);
 
 /// Where a catalogue is kept.
 #[derive(Clone)]
@@ -40,7 +45,9 @@ pub enum Site {
 }
 
 pub(crate) struct Database {
-    idle_readers: Arc<Mutex<Vec<Box<dyn Connection>>>>,
+    site: Site,
+    shared: Arc<Shared>,
+    idle_readers: Arc<Mutex<Vec<Reader>>>,
     turns_to_read: Arc<Semaphore>,
     writes: mpsc::Sender<Job>,
     turns_to_write: Semaphore,
@@ -61,30 +68,34 @@ impl Site {
         Ok(match self {
             Self::Sqlite(path) => Box::new(Sqlite::writer(path)?),
             Self::UncheckedSqlite(path) => Box::new(Sqlite::unchecked_writer(path)?.0),
-            Self::Postgres(link) => Box::new(Postgres::writer(link)?),
+            Self::Postgres(link) => Box::new(Postgres::connect(link)?.checked()?),
         })
     }
 }
 
 impl Database {
     pub(crate) async fn open(site: Site) -> Result<Self> {
+        let ((writes, queue), shared) =
+            (mpsc::channel(WRITES_PER_COMMIT), Arc::<Shared>::default());
+        let (to, with) = (site.clone(), shared.clone());
         let connect = move || -> Result<_> {
-            let writer = site.writer()?;
-            Ok((writer, (0..READERS).map(|_| site.reader()).collect::<Result<_>>()?))
+            let writer = Writer::open(&to, queue, with)?;
+            Ok((writer, (0..READERS).map(|_| Ok(Reader(to.reader()?, 0))).collect::<Result<_>>()?))
         };
         let (writer, readers) = daemon::blocking(connect).await?;
-        let ((writes, queue), broken) =
-            (mpsc::channel(WRITES_PER_COMMIT), CancellationToken::new());
+        let broken = CancellationToken::new();
         let on_break = broken.clone().drop_guard();
         if daemon::is_simulated() {
-            tokio::spawn(write_all_in_tasks(writer, queue).map(|()| drop(on_break)));
+            tokio::spawn(writer.write_all_in_tasks().map(|()| drop(on_break)));
         } else {
             thread::Builder::new().name("catalogue".into()).spawn(move || {
-                write_all(&*writer, queue);
+                writer.write_all();
                 drop(on_break);
             })?;
         }
         Ok(Self {
+            site,
+            shared,
             idle_readers: Arc::new(Mutex::new(readers)),
             turns_to_read: Arc::new(Semaphore::new(READERS)),
             writes,
@@ -105,33 +116,76 @@ impl Database {
         self.broken.cancelled().await;
     }
 
+    /// From now on, commits are counted as this run's.
+    pub(crate) fn write_as(&self, run: RunId) {
+        _ = self.shared.run.set(run);
+    }
+
     /// Each statement of `query` sees every write that had returned, through any gateway.
     pub(crate) async fn read<T: Send + 'static>(
         &self,
-        query: impl FnOnce(Db) -> Result<T> + Send + 'static,
+        mut query: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (began, turn) = (Instant::now(), self.turns_to_read.clone().acquire_owned().await);
-        let (idle, broken) = (self.idle_readers.clone(), self.broken.clone());
-        let reading = daemon::blocking(move || {
-            let _turn = turn;
-            let reader = lock(&idle).pop().ok_or_else(|| CatalogueError::new("a read panicked"))?;
-            let answer = query(&*reader);
-            if reader.is_broken() {
-                broken.cancel();
+        let (began, mut turn) = (Instant::now(), self.turns_to_read.clone().acquire_owned().await);
+        let deadline = began + OUTAGE_PATIENCE;
+        loop {
+            let reader = match self.idle_reader() {
+                Some(reader) => reader,
+                None => Box::pin(self.new_reader(deadline)).await?,
+            };
+            let (idle, answer, is_lost);
+            idle = self.idle_readers.clone();
+            let read = move || {
+                let (answer, is_lost) = (query(&*reader.0), reader.0.is_broken());
+                lock(&idle).extend((!is_lost).then_some(reader));
+                (answer, is_lost, query, turn)
+            };
+            (answer, is_lost, query, turn) = daemon::blocking(read).await;
+            if !is_lost || Instant::now() > deadline {
+                self.observe("read", began);
+                return answer;
             }
-            lock(&idle).push(reader);
-            answer
-        });
-        let answer = reading.await;
-        self.observe("read", began);
-        answer
+        }
+    }
+
+    fn idle_reader(&self) -> Option<Reader> {
+        let mut idle = lock(&self.idle_readers);
+        let generation = self.shared.generation.load(Ordering::SeqCst);
+        idle.retain(|reader| reader.1 == generation);
+        idle.pop()
+    }
+
+    async fn new_reader(&self, deadline: Instant) -> Result<Reader> {
+        let mut last = CatalogueError::Unreachable("it does not answer".into());
+        let insist = async {
+            loop {
+                match self.connect_reader().await {
+                    Err(error @ CatalogueError::Unreachable(_)) => last = error,
+                    outcome => return outcome,
+                }
+                tokio::time::sleep(RECONNECT_PAUSE).await;
+            }
+        };
+        tokio::time::timeout_at(deadline.into(), insist).await.unwrap_or(Err(last))
+    }
+
+    async fn connect_reader(&self) -> Result<Reader> {
+        let (site, shared) = (self.site.clone(), self.shared.clone());
+        let reader = daemon::blocking(move || site.reader()).await?;
+        let vouch = move |db: Db| {
+            let generation = shared.generation.load(Ordering::SeqCst);
+            Ok((Landmark::of(db, shared.run.get().copied())?, generation))
+        };
+        let (landmark, generation) = self.write_soon(vouch).await?;
+        daemon::blocking(move || landmark.check(&*reader).map(|()| Reader(reader, generation)))
+            .await
     }
 
     /// Makes all of `change` or none of it, as if no gateway did anything else meanwhile, and
-    /// returns once that is on the disk.
+    /// returns once that is on the disk. It may be run more than once, and then only the last counts.
     pub(crate) async fn write<T: Send + 'static>(
         &self,
-        change: impl FnOnce(Db) -> Result<T> + Send + 'static,
+        change: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (began, _turn) = (Instant::now(), self.turns_to_write.acquire().await);
         let outcome = self.write_soon(change).await;
@@ -142,13 +196,9 @@ impl Database {
     /// Like [`Database::write`], but ahead of the queue.
     pub(crate) async fn write_soon<T: Send + 'static>(
         &self,
-        change: impl FnOnce(Db) -> Result<T> + Send + 'static,
+        change: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (reply, replied) = oneshot::channel();
-        let job: Job = Box::new(|db| {
-            let outcome = db.and_then(|db| all_or_none(db, change));
-            Box::new(|committed| _ = reply.send(committed.and(outcome)))
-        });
+        let (job, replied) = writer::job(change);
         self.writes.send(job).await.map_err(CatalogueError::new)?;
         replied.await.map_err(CatalogueError::new)?
     }
@@ -156,47 +206,4 @@ impl Database {
     fn observe(&self, call: &'static str, began: Instant) {
         self.seconds.get_or_create(&[("call", call)]).observe(began.elapsed().as_secs_f64());
     }
-}
-
-fn write_all(db: Db, mut queue: mpsc::Receiver<Job>) {
-    while let Some(first) = queue.blocking_recv().filter(|_| !db.is_broken()) {
-        commit(db, first, &mut queue).into_iter().for_each(|reply| reply());
-    }
-}
-
-/// The same for a simulation, in which a crash can come between a commit and its replies.
-async fn write_all_in_tasks(mut db: Box<dyn Connection>, mut queue: mpsc::Receiver<Job>) {
-    while let Some(first) = queue.recv().await {
-        let replies;
-        let work = move || (commit(&*db, first, &mut queue), db, queue);
-        (replies, db, queue) = daemon::blocking(work).await;
-        replies.into_iter().for_each(|reply| reply());
-    }
-}
-
-/// Does a job and those that wait behind it in one transaction, and returns the replies to send.
-fn commit(
-    db: Db,
-    first: Job,
-    queue: &mut mpsc::Receiver<Job>,
-) -> Vec<impl FnOnce() + Send + use<>> {
-    let begun = db.begin_writing().map(|()| db);
-    let jobs = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
-    let replies: Vec<_> = jobs.take(WRITES_PER_COMMIT).map(|job| job(begun.clone())).collect();
-    // PostgreSQL takes a commit of a failed transaction for a rollback, and says that all is well.
-    let committed = begun.and_then(|db| db.batch("SELECT 1; COMMIT"));
-    if committed.is_err() {
-        _ = db.batch("ROLLBACK");
-    }
-    let outcomes = iter::repeat(committed);
-    replies.into_iter().zip(outcomes).map(|(reply, outcome)| move || reply(outcome)).collect()
-}
-
-fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {
-    run(db, "SAVEPOINT one", ())?;
-    let outcome = change(db).and_then(|done| changes(db, "RELEASE one", ()).map(|_| done));
-    if outcome.is_err() {
-        db.batch("ROLLBACK TO one; RELEASE one")?;
-    }
-    outcome
 }

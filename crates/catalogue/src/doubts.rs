@@ -75,7 +75,7 @@ impl Catalogue {
         let read = move |db: Db| {
             if exists(db, "SELECT 1 FROM dues WHERE bucket = 0 AND lapsed = 1 LIMIT 1", ())? {
                 let sql = "SELECT 1 FROM dues WHERE version = ?1 AND bucket = 0 AND lapsed = 1";
-                for version in versions {
+                for &version in &versions {
                     if exists(db, sql, (version.0,))? {
                         return Ok(Some(version));
                     }

@@ -102,7 +102,7 @@ impl Catalogue {
             if !changes(db, sql, (gap.sector.0, gap.segments.start, gap.segments.end))? {
                 return Ok(());
             }
-            unread.into_iter().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))?;
+            unread.iter().cloned().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))?;
             doubt_if_complete(db, doubted_before)
         };
         self.db.write(write).await

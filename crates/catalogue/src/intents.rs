@@ -131,7 +131,7 @@ impl Catalogue {
             }
             run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
         };
-        self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
+        self.db.write(move |db| retired.iter().try_for_each(|&id| forget(db, id))).await
     }
 
     pub async fn is_in_flight(&self, version: Serial) -> Result<bool> {
@@ -212,7 +212,7 @@ impl Catalogue {
         }
         let (bucket, key) = (bucket.clone(), key.map(str::to_owned));
         let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 LIMIT 1";
-        let read = move |db: Db| match key {
+        let read = move |db: Db| match &key {
             Some(key) => Ok(flying(db, &bucket.key(key))?.is_some()),
             None => exists(db, sql, (&bucket.tenant, &bucket.name)),
         };

@@ -12,6 +12,7 @@ mod billing;
 mod bookmark;
 mod buckets;
 mod burials;
+mod continuity;
 mod counts;
 mod database;
 mod doubts;
@@ -43,6 +44,7 @@ mod tests;
 mod uploads;
 mod versions;
 mod witness;
+mod writer;
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -97,6 +99,9 @@ pub enum CatalogueError {
     /// It could not be read or written.
     #[error("the catalogue cannot be used: {0}")]
     Unusable(String),
+    /// Its server cannot be reached just now.
+    #[error("the catalogue cannot be reached: {0}")]
+    Unreachable(String),
     /// It is sound as far as can be told, but this release must not use it.
     #[error("the catalogue was left as it is, because {0}")]
     Refused(String),
@@ -138,7 +143,7 @@ impl Catalogue {
         self.incomplete.register(registry);
     }
 
-    /// Waits until a connection is lost. The catalogue must then be opened, and doubted, anew.
+    /// Waits until the database may have been replaced. It must then be opened, and doubted, anew.
     pub async fn until_broken(&self) {
         self.db.until_broken().await;
     }

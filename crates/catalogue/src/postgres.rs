@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use daemon::SideRuntime;
 use futures::future::{join, join_all};
-use tokio_postgres::error::SqlState;
+use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Statement};
 
@@ -16,6 +16,10 @@ use super::sql::{Connection, Row, Value, exists, first, run};
 use super::{CatalogueError, Result, counts, marks, schema};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// TCP waits twice as long after each loss, and would go on waiting long after a cut had healed. So
+/// a connection whose packets go unacknowledged is replaced. A server that is only busy is waited for.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For a start or a migration. The server would otherwise go on waiting, and keep our locks, after we had hung up.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '5s'";
 const MAX_UNSENT: usize = 16;
@@ -55,7 +59,9 @@ type Parameter = Box<dyn ToSql + Send + Sync>;
 
 impl Postgres {
     pub(crate) fn connect(link: &Link) -> Result<Self> {
-        let (config, tls) = link.settings().map_err(CatalogueError::new)?;
+        let (mut config, tls) = link.settings().map_err(CatalogueError::new)?;
+        config.connect_timeout(PROBE_INTERVAL).tcp_user_timeout(CUT_OFF_AFTER);
+        config.keepalives_idle(PROBE_INTERVAL).keepalives_interval(PROBE_INTERVAL);
         let runtime = SideRuntime::without_threads()?;
         let client = wait(&runtime, TIMEOUT, async {
             let (client, connection) = config.connect(tls).await?;
@@ -67,9 +73,9 @@ impl Postgres {
         Ok(Self { client, runtime, statements, unsent, broken, timeout: TIMEOUT.into() })
     }
 
-    /// A connection to a catalogue that is whole, and that this release can use.
-    pub(crate) fn writer(link: &Link) -> Result<Self> {
-        let db = Self::connect(link)?;
+    /// Fails unless the catalogue is whole, and this release can use it. It makes an empty one.
+    pub(crate) fn checked(self) -> Result<Self> {
+        let db = self;
         db.begin_writing()?;
         db.batch(LOCK_TIMEOUT)?;
         match db.schema_version()? {
@@ -128,8 +134,7 @@ impl Postgres {
         let outcome =
             if self.broken.get() { None } else { wait(&self.runtime, self.timeout.get(), call) };
         let is_fatal = |error: &tokio_postgres::Error| {
-            let ended = error.as_db_error().is_none_or(|error| error.severity() == "FATAL");
-            ended || error.code() == Some(&SqlState::UNDEFINED_TABLE)
+            has_ended(error) || error.code() == Some(&SqlState::UNDEFINED_TABLE)
         };
         self.broken.set(outcome.as_ref().is_none_or(|done| done.as_ref().is_err_and(is_fatal)));
         Ok(outcome.ok_or_else(silent)??)
@@ -215,7 +220,11 @@ fn wait<T>(runtime: &SideRuntime, timeout: Duration, call: impl Future<Output = 
 }
 
 fn silent() -> CatalogueError {
-    CatalogueError::new("the connection to PostgreSQL is lost")
+    CatalogueError::Unreachable("the connection to PostgreSQL is lost".into())
+}
+
+fn has_ended(error: &tokio_postgres::Error) -> bool {
+    error.as_db_error().is_none_or(|error| error.parsed_severity() != Some(Severity::Error))
 }
 
 /// PostgreSQL checks its pages only if it was set up to, and one flipped bit in a file's key would
@@ -255,10 +264,11 @@ fn row(row: &tokio_postgres::Row) -> Result<Row> {
 impl From<tokio_postgres::Error> for CatalogueError {
     /// A server's details quote rows, and rows hold the keys to files.
     fn from(error: tokio_postgres::Error) -> Self {
-        match (error.as_db_error(), error.source()) {
-            (Some(refusal), _) => Self::new(format!("PostgreSQL said: {}", refusal.message())),
-            (None, Some(cause)) => Self::new(format!("PostgreSQL: {error}: {cause}")),
-            (None, None) => Self::new(format!("PostgreSQL: {error}")),
-        }
+        let problem = match (error.as_db_error(), error.source()) {
+            (Some(refusal), _) => format!("PostgreSQL said: {}", refusal.message()),
+            (None, Some(cause)) => format!("PostgreSQL: {error}: {cause}"),
+            (None, None) => format!("PostgreSQL: {error}"),
+        };
+        if has_ended(&error) { Self::Unreachable(problem) } else { Self::Unusable(problem) }
     }
 }

@@ -39,7 +39,7 @@ impl Catalogue {
         due_by: Window,
         intent: Intent,
     ) -> Result<Reservation> {
-        self.db.write(move |db| begin(db, &bucket, due_by, intent)).await
+        self.db.write(move |db| begin(db, &bucket, due_by, intent.clone())).await
     }
 
     /// Forgets the entries of renewals that have ended, and what they paid for files that are not

@@ -71,10 +71,10 @@ impl Catalogue {
             }
             run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
             let id = serials::next(db)?.0;
-            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0, 0)", (id, &post, &folders))?;
+            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0, 0, 0)", (id, &post, &folders))?;
             Ok(Some(RunId(id)))
         };
-        self.db.write(write).await
+        Ok(self.db.write(write).await?.inspect(|&run| self.db.write_as(run)))
     }
 
     /// Retires those of the `silent` that have still not beaten, and lists all runs, oldest first.
@@ -94,7 +94,7 @@ impl Catalogue {
             }
             incomplete.refresh(db)?;
             doubted_below.refresh(db)?;
-            for peer in silent {
+            for peer in &silent {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;
             }

@@ -2,7 +2,7 @@
 //!
 //! Opening a catalogue never migrates it. A gateway that will write asks for that once the ledger
 //! has answered, so an upgrade that is abandoned before then leaves the catalogue as it was. The
-//! migration adds only a column that no request reads, so a read-only gateway serves either schema.
+//! migration adds only columns that no request reads, so a read-only gateway serves either schema.
 
 use protocol::Tick;
 

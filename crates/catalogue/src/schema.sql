@@ -264,7 +264,9 @@ CREATE TABLE runs (
     beats INTEGER NOT NULL,
     level INTEGER NOT NULL,
     retired INTEGER NOT NULL,
-    reach INTEGER NOT NULL DEFAULT 0
+    reach INTEGER NOT NULL DEFAULT 0,
+    -- In PostgreSQL, how many transactions it has committed: see continuity.rs.
+    commits INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 -- Which run appends to each sector that the bookmark has not passed.

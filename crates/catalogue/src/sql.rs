@@ -21,6 +21,10 @@ pub(crate) trait Connection: Send {
     fn batch(&self, sql: &str) -> Result<()>;
     /// Begins a transaction, which no other writer in any process overlaps.
     fn begin_writing(&self) -> Result<()>;
+    /// PostgreSQL takes a commit of a failed transaction for a rollback, and says that all is well.
+    fn commit(&self) -> Result<()> {
+        self.batch("SELECT 1; COMMIT")
+    }
     /// 0 for an empty database.
     fn schema_version(&self) -> Result<i64>;
     /// Runs statements that make or change the schema, which then has this version.

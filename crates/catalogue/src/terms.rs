@@ -119,7 +119,7 @@ impl Catalogue {
     pub(crate) async fn change_version(
         &self,
         version: Serial,
-        change: impl FnOnce(Db, Key, Claim) -> Result<()> + Send + 'static,
+        change: impl Fn(Db, Key, Claim) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let write = move |db: Db| {
             let Some(claim) = versions::claim(db, version)? else { return Ok(()) };

@@ -10,6 +10,7 @@ ALTER TABLE head DROP COLUMN was_current;
 ALTER TABLE head DROP COLUMN bookmark_history;
 ALTER TABLE head ADD COLUMN doubted_below INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN log_marks BLOB;
+ALTER TABLE runs ADD COLUMN commits INTEGER NOT NULL DEFAULT 0;
 
 DROP TABLE lost_entries;
 DROP TABLE undone_entries;

@@ -114,7 +114,7 @@ impl Catalogue {
             let certificates =
                 claim.certificates().into_iter().map(|id| certificate(db, &claim, id));
             let certificates: Option<_> = certificates.collect::<Result<_>>()?;
-            Ok(certificates.map(|certificates| Receipt { certificates, claim }))
+            Ok(certificates.map(|certificates| Receipt { certificates, claim: claim.clone() }))
         };
         self.db.read(read).await
     }

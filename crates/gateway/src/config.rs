@@ -28,9 +28,9 @@ pub struct Config {
     pub shared_dir: Option<PathBuf>,
     /// The URL of a PostgreSQL database for the catalogue. Gateways on different machines need one.
     /// Over TCP the server must have a valid TLS certificate for the host in the URL.
-    // Off by default, since it is one more server to run, and a restart of it cuts off every upload
-    // in flight. Set it for gateways on several machines, so that the others go on when one is
-    // lost. In one burst, on an earlier build, it recorded 570 uploads a second against SQLite's
+    // Off by default, since it is one more server to run. Set it for gateways on several machines,
+    // so that the others go on when one is lost.
+    // In one burst, on an earlier build, it recorded 570 uploads a second against SQLite's
     // 2,900 (docs/scale.md). See journal/sharing-a-catalogue.md.
     pub postgres: Option<String>,
     /// The root certificates that may vouch for PostgreSQL, in PEM, in place of the system's.

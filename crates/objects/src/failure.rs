@@ -128,9 +128,9 @@ impl From<client::NoAnswer> for Failure {
 impl From<CatalogueError> for Failure {
     fn from(error: CatalogueError) -> Self {
         match error {
-            CatalogueError::Unusable(_) | CatalogueError::Refused(_) => {
-                Self::Gateway(error.to_string())
-            }
+            CatalogueError::Unusable(_)
+            | CatalogueError::Unreachable(_)
+            | CatalogueError::Refused(_) => Self::Gateway(error.to_string()),
             CatalogueError::InDoubt => Self::Network(error.to_string()),
         }
     }

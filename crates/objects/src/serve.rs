@@ -72,7 +72,7 @@ impl Store {
     /// Returns why the run must end.
     pub async fn until_catalogue_is_lost(&self) -> &'static str {
         self.handles.catalogue.until_broken().await;
-        "the connection to the catalogue is lost"
+        "the catalogue's database may have been replaced"
     }
 }
 

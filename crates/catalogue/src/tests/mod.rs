@@ -4,6 +4,7 @@ mod disks;
 mod doubts;
 mod names;
 mod rebuilding;
+mod reconnecting;
 mod renewals;
 mod sharing;
 mod tags;

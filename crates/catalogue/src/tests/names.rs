@@ -129,7 +129,11 @@ async fn a_write_that_fails_undoes_itself_and_none_of_its_neighbours(site: Site)
 }
 
 /// How the database would run a query, which must neither scan nor sort.
-pub(super) async fn plan(site: &Site, sql: &str, params: impl Params + Send + 'static) -> String {
+pub(super) async fn plan(
+    site: &Site,
+    sql: &str,
+    params: impl Params + Copy + Send + 'static,
+) -> String {
     let (explain, column) = match site {
         Site::Sqlite(_) | Site::UncheckedSqlite(_) => ("EXPLAIN QUERY PLAN", 3),
         Site::Postgres(_) => ("EXPLAIN", 0),

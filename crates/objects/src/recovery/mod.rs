@@ -260,8 +260,10 @@ impl Recovery {
     /// `known` is the roll as it was when we joined, and `intact` is the catalogue's witness, if
     /// that has shown it to be as it was left.
     ///
-    /// A run that is level and has beaten since is proof, for it has never lost touch with this
-    /// database. With no such run, the oldest asks the network, and the rest wait for its word.
+    /// A run that is level and has beaten since is proof, for it beats only in a database that has
+    /// forgotten nothing. After two beats it has heard of a commit that follows our joining, so it
+    /// will believe no backup that lacks us.
+    /// With no such run, the oldest asks the network, and the rest wait for its word.
     pub(crate) async fn try_to_recover(
         &self,
         known: &[Run],
@@ -270,7 +272,7 @@ impl Recovery {
         let runs = self.leadership.members();
         let living = || runs.iter().filter(|run| !run.retired);
         let has_beaten =
-            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats < run.beats);
+            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats + 1 < run.beats);
         let witness = match living().find(|run| run.level && has_beaten(run)) {
             Some(peer) if living().any(|run| run.id == self.run && run.folders != peer.folders) => {
                 return Err(CatchUpError::Apart);
