@@ -39,6 +39,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open, at least in part:
 
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
+- [A rollback of the verifiers by a moment goes unnoticed](no-rollback.md#limits)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
@@ -56,6 +57,8 @@ What remains of these is a [stated limit](../docs/promises.md#limits-of-verdicts
 
 These are fixed, or went with the code that had them:
 
+- [A closed connection to PostgreSQL restarted the gateway](bug-closed-connection-restarts-gateway.md)
+- [A site that restarted with a verifier down served nothing for 315 slots](bug-restart-with-a-verifier-down.md). That [reads stop in a long halt](bug-long-halt-stops-reads.md) is a limit
 - [An honest node with a choked uplink forfeited its collateral](bug-choked-uplink-forfeits.md)
 - [Hosts, paths and disks that cannot work](bug-hosts-paths-and-mounts.md)
 - [A rebuild showed a file whose tombstone had ended](bug-tombstone-ended-unseen.md)

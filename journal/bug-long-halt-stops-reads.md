@@ -3,13 +3,28 @@
 **Who found it.** We did, when we compared the promises with the cost of [another fix](bug-liar-confirms-a-lost-lease.md), and an independent check of the promises then showed it.
 
 **How it shows.** Two of four verifiers are down. A gateway that reaches the other two serves reads for 300 slots, which is ten minutes on `production`, and then answers 503.
-If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. Gateways that share a catalogue serve none if they all restart during the halt, since they cannot tell that it is up to date, and one that is alone then serves no listing. We promised that a halted ledger does not stop reads, so this is an open bug.
+If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. Gateways that share a catalogue serve none if they all restart during the halt, since they cannot tell that it is up to date, and one that is alone then serves no listing. We had promised that a halted ledger does not stop reads. No design can keep that promise together with the others, so this is a limit.
 
 **The cause.** That fix put a bound on the age of a verifier's confirmation of a lease. Before it, reads outlasted any halt, and a gateway that had been deposed could serve stale answers without end.
 
-**Why it is not fixed.** A gateway that hears from two verifiers cannot tell a halt from being cut off with one liar and one honest verifier while a successor takes over. If it answers for a time T, the successor must wait for T whenever one verifier is down.
-[The other page](bug-liar-confirms-a-lost-lease.md#why-no-fix-is-free) has the argument. With no bound on T, a lost catalogue could never be rebuilt while a verifier was down. A stale answer is worse than an error, so the bound stays.
+**Why it cannot be fixed.** Take four verifiers, A, B, C and D, a gateway G, and a successor S whose catalogue is empty.
+
+| run | what happens | what is promised |
+|---|---|---|
+| 1 | C and D crash. G hears A and B | G answers reads, for ever |
+| 2 | A crashes, and G is destroyed with its disk. S hears B, C and D | S takes a write, after some time T |
+| 3 | G and A are cut off from the rest. B lies: it treats G and A as in run 1, and the others as in run 2 | no stale answer |
+
+In run 3, G gets exactly the messages of run 1, and S those of run 2. So S acknowledges a write at T, and G goes on serving what it replaced. Run 3 has one faulty verifier, which is within the assumptions.
+One of the three promises must go, and we keep the last two: G stops before T. The argument uses no clock, and holds for any protocol among gateways and verifiers. Nodes cannot break the tie, since any number of them may lie.
+
+| way round it | why not |
+|---|---|
+| T is infinite | A site that loses its disk could take no write for as long as one verifier stayed down |
+| The operator says that G is dead | A wrong word gives stale answers. Read-only mode is that choice, with every answer marked |
+| G needs 2f+1 verifiers once T has passed | It is safe, but helps only when 2f+1 answer G and not each other. Verifiers that reach each other stay current however long consensus is stuck |
 
 **What to do.** `lanternvault get` with a receipt still reads from the nodes, and the gateway's operator can turn on [read-only mode](../docs/emergency.md#through-a-gateway).
 
-**The test.** `leases::reads_outlast_a_halt_of_any_length` shows it, and is expected to fail.
+**The tests.** `leases::reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends` is run 1, and asserts what holds.
+`a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering` is run 3.

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::gateway_faults::{copy_files, halt_ledger};
 use crate::gateways::first_answer;
-use crate::s3::config;
+use crate::s3::{assert_refused, config};
 
 /// The second gateway is left stopped, and with a catalogue of its own.
 pub(crate) async fn apart(postgres: bool) -> Rig {
@@ -145,18 +145,65 @@ async fn wait_for_leeway(rig: &Rig, verifier: &Process, has_any: bool) -> LeaseC
     .await
 }
 
-/// An open bug, and the price of the test above. See `journal/bug-long-halt-stops-reads.md`.
+/// The price of the test above. See `journal/bug-long-halt-stops-reads.md`.
 #[tokio::test]
-#[should_panic(expected = "a long halt stopped reads")]
-async fn reads_outlast_a_halt_of_any_length() {
-    let rig = Setup::default().start().await;
-    rig.save("key", &random_bytes(1000)).await;
-    wait_for_leeway(&rig, &rig.verifiers()[2], true).await;
-    halt_ledger(&rig);
-    let slot = Duration::from_millis(rig::small_profile().slot_ms.into());
-    tokio::time::sleep(slot * (Leeway::SLOTS + 30)).await;
-    let read = rig.read("key").await;
-    assert!(read.is_ok(), "a long halt stopped reads: {read:?}");
+async fn reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends() {
+    let (rig, bytes) = (Setup::default().start().await, random_bytes(1000));
+    rig.save("key", &bytes).await;
+    for verifier in &rig.verifiers() {
+        wait_for_leeway(&rig, verifier, true).await;
+    }
+    let (paused, slot) = (halt_ledger(&rig), rig::small_profile().slot());
+    tokio::time::sleep(slot * (Leeway::SLOTS / 2)).await;
+    assert_eq!(rig.read("key").await.unwrap(), bytes);
+    tokio::time::sleep(slot * (Leeway::SLOTS / 2 + 30)).await;
+    assert_refused(rig.read("key").await, (503, "ServiceUnavailable"));
+    paused.iter().for_each(Process::resume);
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+}
+
+const WAITING: &str = "writes wait until that has run out";
+
+/// The original runs on, cut off with the verifier that was down and a liar.
+#[tokio::test]
+async fn a_copy_need_not_wait_for_a_verifier_that_its_original_no_longer_heeds() {
+    let rig = apart(false).await;
+    let ([original, copy], verifiers) =
+        (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.verifiers());
+    wait_for_leeway(&rig, &verifiers[0], true).await;
+    verifiers[0].kill().await;
+    wait_for("it to be missed", async || original.log().contains("a restart will not wait")).await;
+    original.freeze().await;
+    let last = wait_for_leeway(&rig, &verifiers[1], true).await;
+    copy_files(&config(&rig).shared_dir.unwrap(), &copy.data_dir);
+    fs::remove_file(copy.data_dir.join("catalogue.sqlite-shm")).unwrap();
+    copy.restart().await;
+    let leeway = rig::small_profile().slot() * Leeway::SLOTS;
+    timeout(leeway, save_at_the_successor_and_end_its_side(&rig)).await.expect("it waited");
+
+    let aged = LeaseConfirmation { currency: Currency::Aged, ..last };
+    for verifier in &verifiers[..2] {
+        impersonate(&rig, verifier, move |_, _| std::future::ready(Some(aged))).await;
+    }
+    the_first_gateway_gives_no_stale_answer(&rig).await;
+}
+
+#[tokio::test]
+async fn a_site_that_crashed_with_a_verifier_serves_reads_while_its_writes_wait_for_that() {
+    let rig = Setup { gateways: 2, ..Setup::default() }.start().await;
+    let (gateways, verifier, bytes) = (rig.gateways(), &rig.verifiers()[0], random_bytes(1000));
+    rig.save("key", &bytes).await;
+    wait_for_leeway(&rig, verifier, true).await;
+    for process in gateways.iter().chain([verifier]) {
+        process.kill().await;
+    }
+    gateways[0].restart().await;
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["key"]);
+    assert_refused(rig.s3().delete(BUCKET, "key").await, (503, "ServiceUnavailable"));
+    wait_for("it to say why", async || gateways[0].log().contains(WAITING)).await;
+    verifier.restart().await;
+    wait_for("a write", async || rig.s3().delete(BUCKET, "key").await.is_ok()).await;
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use metadata::{Kind, Metadata};
 use protocol::{Credits, Label, Window};
 
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, Term};
+use super::{Catalogue, CatalogueError, Result, Term};
 
 const NO_BUCKET: i64 = 0;
 const ENTRIES_AT_ONCE: i64 = 256;
@@ -19,6 +19,7 @@ pub(crate) const WITHOUT_SETTINGS: &str = "buckets WHERE version > 0 AND NOT EXI
 
 impl Catalogue {
     pub async fn has_bucket(&self, bucket: &Bucket) -> Result<bool> {
+        self.check_settled(bucket, Some("")).await?;
         let sql = "SELECT 1 FROM live_buckets WHERE tenant = ?1 AND name = ?2";
         let Bucket { tenant, name } = bucket.clone();
         self.db.read(move |db| exists(db, sql, (&tenant, &name))).await
@@ -38,7 +39,15 @@ impl Catalogue {
     /// A tenant's buckets in order, each with when it was made.
     pub async fn buckets(&self, tenant: String) -> Result<Vec<(String, i64)>> {
         let sql = "SELECT name, modified_ms FROM live_buckets WHERE tenant = ?1 ORDER BY name";
-        self.db.read(move |db| all(db, sql, (&tenant,), |row| Ok((row.get(0)?, row.get(1)?)))).await
+        let unsettled = "SELECT 1 FROM intents WHERE tenant = ?1 AND key = ?2 LIMIT 1";
+        let is_doubting = self.is_doubting();
+        let read = move |db: Db| {
+            if is_doubting && exists(db, unsettled, (&tenant, &b""[..]))? {
+                return Err(CatalogueError::InDoubt);
+            }
+            all(db, sql, (&tenant,), |row| Ok((row.get(0)?, row.get(1)?)))
+        };
+        self.db.read(read).await
     }
 
     /// Some buckets' latest entries that are not known to last beyond a window, with no charge.

@@ -11,8 +11,8 @@ use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 use super::sql::{Db, changes, decoded, encoded, run};
 use super::versions::{self, Key, Term};
 use super::{
-    Catalogue, Result, advances, billing, buckets, burials, dues, intents, renewals, settings,
-    tags, uploads,
+    Catalogue, Result, advances, billing, buckets, burials, dues, intents, leeway, renewals,
+    settings, tags, uploads,
 };
 
 impl Catalogue {
@@ -20,13 +20,16 @@ impl Catalogue {
     /// its multipart upload.
     pub async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
         let (witness, schedule) = (self.witness.clone(), self.schedule.get().copied());
-        let oldest_news = self.oldest_news.clone();
+        let (oldest_news, is_doubting) = (self.oldest_news.clone(), self.is_doubting());
         let write = move |db: Db| {
             let version = Serial(receipt.claim.entry.label.version.cast_signed());
             intents::remove(db, version)?;
             let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
             if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
                 record(db, version, &receipt, schedule)?;
+                if is_doubting {
+                    leeway::keep_in_doubt(db, &receipt.claim.entry.label)?;
+                }
                 let mut oldest = lock(&oldest_news);
                 *oldest = Some(oldest.map_or(version, |oldest| oldest.min(version)));
                 witness.get().map(|witness| witness.saw(version)).transpose()?;

@@ -4,7 +4,6 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use protocol::calls::question::Leeway;
 use protocol::{LeaseId, SectorId};
 
 use super::sql::{Db, all, changes, exists, first, run};
@@ -152,22 +151,10 @@ impl Catalogue {
     pub async fn set_leases(&self, ours: RunId, [new, old]: [LeaseId; 2]) -> Result<()> {
         let write = move |db: Db| {
             check_alive(db, ours)?;
+            // Another catalogue's gateways may have heeded any verifier.
+            let sql = "UPDATE head SET unheeded = 0 WHERE ?1 = 0 OR ?1 NOT IN (lease, old_lease)";
+            run(db, sql, (old.0,))?;
             run(db, "UPDATE head SET lease = ?1, old_lease = ?2", (new.0, old.0))
-        };
-        self.db.write(write).await
-    }
-
-    pub async fn has_renounced(&self, leeway: Leeway) -> Result<bool> {
-        let sql = "SELECT 1 FROM head WHERE leeway_floor > ?1";
-        self.db.read(move |db| exists(db, sql, (leeway.since.0,))).await
-    }
-
-    /// Keeps every gateway on the catalogue from using this leeway, or an earlier one, ever again.
-    pub async fn renounce(&self, leeway: Leeway) -> Result<()> {
-        let (witness, floor) = (self.witness.clone(), leeway.since.after(1));
-        let write = move |db: Db| {
-            run(db, "UPDATE head SET leeway_floor = ?1 WHERE leeway_floor < ?1", (floor.0,))?;
-            Ok(witness.get().map_or(Ok(()), |witness| witness.saw_leeway_floor(floor))?)
         };
         self.db.write(write).await
     }

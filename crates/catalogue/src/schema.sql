@@ -18,7 +18,11 @@ CREATE TABLE head (
     -- Buckets, settings and tags from before this serial are in doubt: see doubts.rs.
     doubted_below INTEGER NOT NULL DEFAULT 0,
     -- See log_marks.rs.
-    log_marks BLOB
+    log_marks BLOB,
+    -- A bit for each verifier on whose word they do not use the leeway granted at `leeway_floor`.
+    unheeded INTEGER NOT NULL DEFAULT 0,
+    -- The last lease whose predecessors are known to answer no more.
+    outwaited INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 
@@ -275,7 +279,8 @@ CREATE TABLE sectors (
     run INTEGER NOT NULL REFERENCES runs ON DELETE CASCADE
 ) STRICT;
 
--- The writes that have their serials, and are not yet recorded or refused.
+-- The writes that have their serials, and are not yet recorded or refused. A row with a negative
+-- version only keeps its key in doubt: see leeway.rs.
 CREATE TABLE intents (
     version INTEGER PRIMARY KEY,
     run INTEGER NOT NULL,

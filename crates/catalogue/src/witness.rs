@@ -4,7 +4,7 @@
 //! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
 //! notes there its lease, its run once that is level, and each version as it is recorded. A
 //! catalogue that has all three has everything before them. A later run also notes the lease that it
-//! asks for, since it may stop before the ledger has answered. Leeway that was renounced is noted too.
+//! asks for, since it may stop before the ledger has answered. Leeway that was given up is noted too.
 
 use std::fs::File;
 use std::io;
@@ -24,6 +24,7 @@ const RUN_AT: u64 = 8;
 const VERSION_AT: u64 = 16;
 const LEEWAY_FLOOR_AT: u64 = 24;
 const NEXT_LEASE_AT: u64 = 32;
+const UNHEEDED_AT: u64 = 40;
 
 pub struct Witness(File);
 
@@ -41,7 +42,7 @@ impl Witness {
 
     /// The lease that a run has asked for since the last was level, if any has.
     pub fn next_lease(&self) -> Option<LeaseId> {
-        self.word(NEXT_LEASE_AT).map(LeaseId)
+        self.word(NEXT_LEASE_AT).filter(|word| *word != 0).map(LeaseId)
     }
 
     /// The lease to ask for, and the one that it follows. They stay the same until a run is level.
@@ -56,9 +57,15 @@ impl Witness {
         self.0.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
     }
 
-    pub(crate) fn saw_leeway_floor(&self, floor: Tick) -> io::Result<()> {
-        let highest = floor.0.max(self.word(LEEWAY_FLOOR_AT).unwrap_or_default());
-        self.0.write_all_at(&highest.to_le_bytes(), LEEWAY_FLOOR_AT)
+    /// The floor only rises, and for one floor the unheeded seats only grow.
+    pub(crate) fn saw_leeway(&self, floor: Tick, unheeded: u64) -> io::Result<()> {
+        let [floor, unheeded] = self.leeway().max([floor.0, unheeded]);
+        self.0.write_all_at(&floor.to_le_bytes(), LEEWAY_FLOOR_AT)?;
+        self.0.write_all_at(&unheeded.to_le_bytes(), UNHEEDED_AT)
+    }
+
+    fn leeway(&self) -> [u64; 2] {
+        [LEEWAY_FLOOR_AT, UNHEEDED_AT].map(|at| self.word(at).unwrap_or_default())
     }
 
     fn word(&self, at: u64) -> Option<u64> {
@@ -86,10 +93,11 @@ impl Catalogue {
         let lease = if witness.next_lease() == Some(latest) { before } else { latest };
         let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
         let Some((run, version)) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
-        let marks = (run, version, witness.word(LEEWAY_FLOOR_AT).unwrap_or_default());
+        let [floor, unheeded] = witness.leeway();
+        let marks = (run, version, floor, unheeded);
         let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1
                    AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))
-                   AND EXISTS (SELECT 1 FROM head WHERE leeway_floor >= ?3)";
+                   AND EXISTS (SELECT 1 FROM head WHERE (leeway_floor, unheeded) >= (?3, ?4))";
         Ok(self.db.read(move |db: Db| exists(db, sql, marks)).await?.then_some(lease))
     }
 }

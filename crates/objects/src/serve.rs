@@ -96,6 +96,16 @@ async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> O
         }
         store.leadership.next_members().await;
     };
+    // Only a write can make a predecessor's answers stale.
+    while !insist(|| store.handles.catalogue.has_outwaited(lease)).await {
+        open();
+        match store.leadership.outwait_predecessors(lease).await {
+            Ok(()) => break,
+            Err(CatchUpError::Leased) => return None,
+            Err(error) => tracing::warn!(%error, "cannot take writes yet"),
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
     if let Some(witness) = witness {
         store.handles.catalogue.call_witness(witness, store.handles.run, lease);
     }
@@ -122,6 +132,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     });
     repeat!(jobs, "bookmark", slot * BOOKMARK_INTERVAL_SLOTS, store.recovery => move_bookmark);
     repeat!(jobs, "leeway", slot, store.leadership => review_leeway);
+    repeat!(jobs, "verifiers", slot, store.leadership => review_verifiers);
     repeat!(jobs, "take_over", Duration::ZERO, store.recovery => take_over);
     repeat!(jobs, "gaps", slot * GAP_RETRY_INTERVAL_SLOTS, store.recovery => retry_gaps);
     // One that did not wait for the lead would do nothing, and then sleep for a whole window.

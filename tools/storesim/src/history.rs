@@ -92,6 +92,11 @@ impl History {
         self.reads.iter().any(|read| read.key == key && read.began >= since)
     }
 
+    pub(crate) fn has_written(&self, since: Millis) -> bool {
+        let mut later = self.writes.iter().filter(|write| write.began >= since);
+        later.any(|write| matches!(write.outcome, Outcome::Acknowledged(_)))
+    }
+
     /// No read may show a refused write, or one that a later write had replaced before the read began.
     /// A write that is lost shows as that, in the reads at the end of the run.
     pub(crate) fn check_reads(&self) -> Result<(), String> {

@@ -11,6 +11,7 @@ use protocol::{Peer, PublicKey};
 use tokio::sync::oneshot;
 
 use crate::network::Network;
+use crate::outage::Outage;
 use crate::{Millis, host};
 
 /// How long a verifier holds a question that it cannot answer yet.
@@ -50,6 +51,7 @@ pub(crate) struct Links {
     pub(crate) trouble: f64,
     /// Until when each gateway is cut off.
     pub(crate) cut_until: [Millis; 2],
+    pub(crate) outage: Option<Outage>,
 }
 
 impl net::Transport for Outbox {
@@ -91,6 +93,12 @@ impl Links {
                 Stage::Outbound => now,
             };
             let Call { peer, name, ref request, .. } = message.call;
+            if let Some(reply) =
+                self.outage.as_ref().and_then(|it| it.reply(message.gateway, peer, name))
+            {
+                self.send(Message { stage: Stage::Inbound(reply), ..message });
+                continue;
+            }
             message.due = since + LONG_POLL_MS;
             match network.answer(peer, name, request) {
                 None if now < message.due => {

@@ -10,6 +10,7 @@ mod history;
 mod host;
 mod links;
 mod network;
+mod outage;
 mod run;
 
 use std::collections::BTreeMap;
@@ -40,6 +41,9 @@ struct Options {
     /// Have terms so short that each run outlasts two, in place of a storm of faults.
     #[arg(long)]
     terms: bool,
+    /// Have the site crash, or be copied while it runs on, with a verifier down.
+    #[arg(long, conflicts_with = "terms")]
+    outage: bool,
     /// Run only this seed, in this process, and print its digest and what it reached.
     #[arg(long)]
     seed: Option<u64>,
@@ -65,7 +69,10 @@ fn run_one(seed: u64, options: &Options) -> bool {
         if is_traced { Box::new(io::stderr()) } else { Box::new(io::sink()) }
     };
     tracing_subscriber::fmt().with_ansi(false).with_writer(writer).init();
-    let outcome = run::run(seed, options.terms, options.trace);
+    let outcome = match options.outage {
+        true => run::run_outage(seed, options.trace),
+        false => run::run(seed, options.terms, options.trace),
+    };
     outcome.inspect(|report| println!("{report}")).inspect_err(|why| eprintln!("{why}")).is_ok()
 }
 
@@ -75,6 +82,7 @@ fn run_many(options: &Options) -> bool {
     let run = |seed: u64| {
         let mut command = Command::new(&program);
         command.arg(format!("--seed={seed}")).args(options.terms.then_some("--terms"));
+        command.args(options.outage.then_some("--outage"));
         (seed, command.output().expect("it can start itself"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();

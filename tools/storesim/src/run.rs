@@ -14,6 +14,7 @@ use crate::clients::{self, Shared};
 use crate::gateway::{Folders, Gateway};
 use crate::links::Links;
 use crate::network::Network;
+use crate::outage::Outage;
 use crate::{Millis, host};
 
 const STEP_MS: Millis = 10;
@@ -51,15 +52,9 @@ struct Pace {
 
 /// Gives what the run reached, or the promise that it broke.
 pub(crate) fn run(seed: u64, has_short_terms: bool, is_traced: bool) -> Result<String, String> {
-    // Random names would be the same for all who run this seed at once.
-    let prefix = format!("storesim-{}-", std::process::id());
-    let folder = tempfile::TempDir::with_prefix(prefix).expect("a temporary folder");
+    let folder = new_folder();
     let mut run = Run::new(folder.path(), has_short_terms, seed.is_multiple_of(2));
-    run.history.borrow_mut().is_traced = is_traced;
-    run.until("a bucket", |run| {
-        run.request(clients::make_bucket);
-        run.history.borrow().has_bucket
-    })?;
+    run.open(is_traced)?;
 
     run.links.trouble = rand::random_range(0.0..0.03);
     if has_short_terms {
@@ -88,6 +83,58 @@ pub(crate) fn run(seed: u64, has_short_terms: bool, is_traced: bool) -> Result<S
     Ok(run.history.borrow().to_string())
 }
 
+/// A verifier goes down, and then the site starts again from its disk. To the successor, a crash is
+/// the same as a copy whose original runs on, cut off with that verifier and a liar.
+pub(crate) fn run_outage(seed: u64, is_traced: bool) -> Result<String, String> {
+    let [is_copied, is_sudden] = [1, 2].map(|bit| seed & bit != 0);
+    let folder = new_folder();
+    let mut run = Run::new(folder.path(), false, !is_copied);
+    let serve = |run: &mut Run, duration: Millis| {
+        for _ in 0..duration / STEP_MS {
+            run.send_requests(Some(1500), 200);
+            run.step();
+        }
+    };
+    run.machines[1].idle_until = if is_copied { Millis::MAX } else { 0 };
+    run.open(is_traced)?;
+    serve(&mut run, 10_000);
+    run.links.outage = Some(Outage::begin(&run.network.ledger));
+    serve(&mut run, rand::random_range(if is_sudden { 0..3000 } else { 6000..12_000 }));
+    if is_copied {
+        // A write may reach the ledger, and the original never hear of that.
+        let original = run.machines[0].gateway.as_ref().expect("nothing has harmed it");
+        original.spawn(|store| clients::put(store, run.history.clone(), 0));
+        serve(&mut run, rand::random_range(0..500));
+        copy_catalogue(&run.machines[0].folders.shared, &run.machines[1].folders.shared);
+        run.machines[1].idle_until = 0;
+        run.links.outage.iter_mut().for_each(|outage| outage.cut_off = Some(0));
+    } else {
+        run.crash_both();
+    }
+
+    let since = host::now();
+    serve(&mut run, 15_000);
+    let has_read = (0..KEYS).any(|key| run.history.borrow().has_read(key, since));
+    serve(&mut run, if is_sudden { 325_000 } else { 15_000 });
+    if !has_read || !run.history.borrow().has_written(since) {
+        return Err(format!(
+            "Converges: with a verifier down, {} were late",
+            if has_read { "writes" } else { "reads" }
+        ));
+    }
+    serve(&mut run, 15_000);
+    run.links.outage = None;
+    run.crash_both();
+    run.check(false)?;
+    Ok(run.history.borrow().to_string())
+}
+
+/// Random names would be the same for all who run one seed at once.
+fn new_folder() -> tempfile::TempDir {
+    let prefix = format!("storesim-{}-", std::process::id());
+    tempfile::TempDir::with_prefix(prefix).expect("a temporary folder")
+}
+
 impl Run {
     fn new(folder: &Path, has_short_terms: bool, shares_a_catalogue: bool) -> Self {
         let profile = Profile {
@@ -113,6 +160,14 @@ impl Run {
         });
         let (network, backup) = (Network::new(profile), folder.join("backup"));
         Self { network, links: Links::default(), machines, history: Shared::default(), backup }
+    }
+
+    fn open(&mut self, is_traced: bool) -> Result<(), String> {
+        self.history.borrow_mut().is_traced = is_traced;
+        self.until("a bucket", |run| {
+            run.request(clients::make_bucket);
+            run.history.borrow().has_bucket
+        })
     }
 
     fn step(&mut self) {
@@ -145,22 +200,25 @@ impl Run {
     }
 
     fn go_on(&mut self, duration: Millis, pace: Pace) {
-        let is_time = |every: Millis| rand::random_ratio(STEP_MS as u32, every as u32);
         for _ in 0..duration / STEP_MS {
-            let key = rand::random_range(0..KEYS);
-            if pace.write_ms.is_some_and(is_time) {
-                match rand::random_ratio(3, 4) {
-                    true => self.request(|store, history| clients::put(store, history, key)),
-                    false => self.request(|store, history| clients::delete(store, history, key)),
-                }
-            }
-            if is_time(pace.read_ms) {
-                self.request(|store, history| clients::get(store, history, key));
-            }
+            self.send_requests(pace.write_ms, pace.read_ms);
             if is_time(pace.fault_ms) {
                 self.inject_fault();
             }
             self.step();
+        }
+    }
+
+    fn send_requests(&self, write_ms: Option<Millis>, read_ms: Millis) {
+        let key = rand::random_range(0..KEYS);
+        if write_ms.is_some_and(is_time) {
+            match rand::random_ratio(3, 4) {
+                true => self.request(|store, history| clients::put(store, history, key)),
+                false => self.request(|store, history| clients::delete(store, history, key)),
+            }
+        }
+        if is_time(read_ms) {
+            self.request(|store, history| clients::get(store, history, key));
         }
     }
 
@@ -244,6 +302,10 @@ impl Run {
         let renewals = KEYS as u64 * u64::from(2 * terms - 1) * bill.price.div_ceil(2);
         history.check_reads().and(history.check_bill(bill, has_short_terms.then_some(renewals)))
     }
+}
+
+fn is_time(every: Millis) -> bool {
+    rand::random_ratio(STEP_MS as u32, every as u32)
 }
 
 fn copy_catalogue(from: &Path, to: &Path) {

@@ -34,6 +34,11 @@ fn files_and_their_deletions_outlast_two_terms() {
 }
 
 #[test]
+fn a_site_starts_again_with_a_verifier_down_and_leaves_no_copy_of_itself_stale() {
+    run(&["--outage", "--runs=12"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     for seed in ["--seed=1", "--seed=2"] {
         assert_eq!(run(&[seed]), run(&[seed, "--trace"]));

@@ -317,11 +317,16 @@ async fn a_catalogue_that_has_forgotten_a_renunciation_of_leeway_is_not_intact()
 
     catalogue.renounce(granted_at(7)).await.unwrap();
     catalogue.renounce(granted_at(3)).await.unwrap();
-    assert!(catalogue.has_renounced(granted_at(7)).await.unwrap());
-    assert!(!catalogue.has_renounced(granted_at(8)).await.unwrap());
+    assert!(catalogue.usable_leeway(run, granted_at(7)).await.unwrap().is_none());
+    assert!(catalogue.usable_leeway(run, granted_at(8)).await.unwrap().is_some());
     assert_eq!(witness.next_lease(), None);
     assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), Some(LeaseId(2)));
 
     catalogue.db.write(|db| db.batch("UPDATE head SET leeway_floor = 4")).await.unwrap();
+    assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), None);
+
+    catalogue.stop_heeding(run, granted_at(9), [2].into()).await.unwrap();
+    assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), Some(LeaseId(2)));
+    catalogue.db.write(|db| db.batch("UPDATE head SET unheeded = 0")).await.unwrap();
     assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), None);
 }

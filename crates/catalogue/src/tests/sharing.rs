@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use metadata::names::Name;
+use protocol::calls::question::Leeway;
+use protocol::{LeaseId, Tick};
 
 use super::*;
 
@@ -21,6 +23,8 @@ on_both! {
     a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
     gateways_that_move_the_bookmark_at_once_lose_no_sector,
     a_key_that_was_being_written_is_in_doubt_after_a_restart,
+    verifiers_are_unheeded_for_one_grant_and_only_along_our_own_leases,
+    what_is_read_back_is_in_doubt_until_the_predecessors_are_outwaited,
 }
 
 pub(super) async fn join(site: &Site, post: &str) -> (Catalogue, RunId) {
@@ -346,4 +350,33 @@ async fn a_key_that_was_being_written_is_in_doubt_after_a_restart(site: Site) {
     catalogue.set_doubting(true);
     let error = catalogue.version(&bucket().key("key"), None).await.unwrap_err();
     assert!(matches!(error, CatalogueError::InDoubt));
+}
+
+async fn verifiers_are_unheeded_for_one_grant_and_only_along_our_own_leases(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let [grant, later] = [5, 6].map(|tick| Leeway { since: Tick(tick), epoch: 0 });
+    catalogue.set_leases(run, [LeaseId(1), LeaseId(0)]).await.unwrap();
+    for seat in [0, 3] {
+        catalogue.stop_heeding(run, grant, [seat].into()).await.unwrap();
+    }
+    assert_eq!(catalogue.unheeded(later).await.unwrap(), Seats::new());
+    for (leases, expected) in [([2, 1], Seats::from([0, 3])), ([3, 0], Seats::new())] {
+        catalogue.set_leases(run, leases.map(LeaseId)).await.unwrap();
+        assert_eq!(catalogue.unheeded(grant).await.unwrap(), expected);
+    }
+}
+
+async fn what_is_read_back_is_in_doubt_until_the_predecessors_are_outwaited(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let answers = async |key| catalogue.version(&bucket().key(key), None).await.is_ok();
+    catalogue.record(receipt(1, "known", file())).await.unwrap();
+    catalogue.set_doubting(true);
+    catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
+    for (version, key) in [(1, "known"), (2, "new")] {
+        catalogue.record(receipt(version, key, file())).await.unwrap();
+    }
+    for (lease, is_ours) in [(1, false), (2, true)] {
+        catalogue.note_outwaited(LeaseId(lease)).await.unwrap();
+        assert_eq!((answers("known").await, answers("new").await), (true, is_ours));
+    }
 }

@@ -7,7 +7,7 @@ use super::super::serials::TICKS_PER_RESTORE;
 use super::super::sql::Connection;
 use super::super::sqlite::Sqlite;
 use super::disks::{checkpointed, is_refused_as_partial, without_a_row};
-use super::sharing::{intent, join};
+use super::sharing::intent;
 use super::*;
 
 on_both! {
@@ -18,6 +18,8 @@ on_both! {
 }
 
 const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
+/// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
+const LENT_COLUMNS: &[(&str, &str)] = &[("runs", "commits"), ("head", "unheeded")];
 
 /// Works on a database without any of the checks of opening it.
 fn raw<T: Send>(site: &Site, work: impl FnOnce(Db) -> Result<T> + Send) -> T {
@@ -81,7 +83,13 @@ fn structure(site: &Site) -> Vec<String> {
 
 /// Gives a catalogue files, a lease, a write in flight and an unfinished upload, which it returns.
 async fn live_in(site: &Site) -> Serial {
-    let (catalogue, run) = join(site, "here").await;
+    let catalogue = open(site).await;
+    for (table, column) in LENT_COLUMNS {
+        let lend = format!("ALTER TABLE {table} ADD COLUMN {column} INTEGER");
+        catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
+    }
+    let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
+    let run = catalogue.join(newcomer).await.unwrap().unwrap();
     for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
         let label = receipt(version, key, file()).claim.entry.label.clone();
         catalogue.record(saved_in(version as u64, 100, &label).await).await.unwrap();
@@ -95,7 +103,11 @@ async fn live_in(site: &Site) -> Serial {
     catalogue.begin(Intent { credit: Credits(100), ..intent(run, "flying", "a") }).await.unwrap();
     let (headers, scheme, tags, floor, depositor) = Default::default();
     let plan = Plan { headers, scheme, tags, floor, depositor };
-    catalogue.add_upload(bucket().key("large"), plan).await.unwrap()
+    let upload = catalogue.add_upload(bucket().key("large"), plan).await.unwrap();
+    for (table, column) in LENT_COLUMNS {
+        raw(site, |db| db.batch(&format!("ALTER TABLE {table} DROP COLUMN {column}")));
+    }
+    upload
 }
 
 fn refusal<T>(outcome: Result<T>) -> String {

@@ -82,6 +82,16 @@ impl Network {
         None
     }
 
+    /// Every answer of every verifier, with its seat. Any of them may be a liar's.
+    pub fn keep_asking<'a, A, C: Call<Reply = Option<A>>>(
+        &'a self,
+        committee: &Committee,
+        question: &'a C,
+    ) -> impl Stream<Item = (usize, A)> + use<'a, A, C> {
+        let replies = self.keep_calling_all(committee, question, FIRST_PAUSE);
+        replies.filter_map(|(seat, reply)| std::future::ready(reply.map(|answer| (seat, answer))))
+    }
+
     /// Every reply of every verifier, with its seat. No verifier waits for another.
     pub(super) fn keep_calling_all<'a, C: Call>(
         &'a self,

@@ -39,7 +39,11 @@ impl Leadership {
         if matches!(taken, Err(CatchUpError::Leased)) {
             self.submit_for_lease(Action::AwaitLease).await?;
         }
-        taken.map(|()| current.map(|_| lease))
+        taken?;
+        if current.is_none() {
+            self.catalogue.note_outwaited(lease).await?;
+        }
+        Ok(current.map(|_| lease))
     }
 
     /// An intact catalogue is so only if it follows its own lease, whose holder had our folder. An
@@ -48,9 +52,10 @@ impl Leadership {
         let [lease, held] = witness.leases_to_take()?;
         self.catalogue.set_leases(self.run, [lease, held]).await?;
         match self.submit_for_lease(Action::TakeLease { lease, after: Some(held) }).await {
-            Err(CatchUpError::Leased) => self.submit_for_lease(Action::KeepLease(lease)).await,
-            outcome => outcome,
+            Err(CatchUpError::Leased) => self.submit_for_lease(Action::KeepLease(lease)).await?,
+            outcome => outcome?,
         }
+        Ok(self.catalogue.note_outwaited(lease).await?)
     }
 
     /// Returns when the lease has passed to another catalogue.

@@ -4,6 +4,7 @@
 //! [membership], and each confirms the lease [before every answer](read_lease).
 
 mod lease;
+mod leeway;
 mod membership;
 mod probe;
 mod read_lease;
@@ -17,6 +18,7 @@ use protocol::{LeaseId, Profile};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::leeway::Succession;
 use self::probe::Probe;
 use self::read_lease::Confirmations;
 use crate::context::Handles;
@@ -33,6 +35,7 @@ pub struct Leadership {
     /// The lease under which this run recovered.
     lease: OnceLock<LeaseId>,
     confirmations: Confirmations,
+    succession: Mutex<Option<Succession>>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
     probe: Probe,
@@ -49,6 +52,7 @@ impl Leadership {
             members: watch::Sender::default(),
             lease: OnceLock::new(),
             confirmations: Confirmations::default(),
+            succession: Mutex::default(),
             heard_from_quorum: Mutex::default(),
             probe: Probe::default(),
         }

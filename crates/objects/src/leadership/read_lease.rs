@@ -3,16 +3,15 @@
 //! Having the lease is not enough, since a gateway that is paused or cut off loses it unawares, and
 //! its clocks may have stood still too. So each request waits for a yes that f+1 verifiers gave after
 //! it arrived. One of them is honest, and says by its own clock how old its knowledge may be. A
-//! successor waits for longer than the oldest yes that its predecessors may accept.
+//! successor writes nothing until the oldest yes that its predecessors may accept has run out.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use daemon::lock;
-use futures::future;
-use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, Leeway};
-use protocol::{Action, Calendar, Committee, LeaseId, Window};
+use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation};
+use protocol::{Action, Calendar, Window};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,8 +22,6 @@ use crate::failure::{CatchUpError, Failure};
 /// How long a request waits for a yes.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// A successor allows for clocks whose rates differ by this much.
-const CLOCK_SLACK: f64 = 1.05;
 
 /// The verifiers are asked one round at a time, for all the requests that arrived before it began.
 #[derive(Default)]
@@ -96,47 +93,12 @@ impl Leadership {
         Ok(Some(said))
     }
 
-    /// The verifier may not know that the leeway has ended, but the catalogue does.
-    async fn has_leeway(&self, said: LeaseConfirmation) -> Result<bool, CatchUpError> {
-        match said.leeway.filter(|leeway| leeway.epoch == said.epoch) {
-            Some(leeway) => Ok(!self.catalogue.has_renounced(leeway).await?),
-            None => Ok(false),
-        }
-    }
-
-    /// Gives up leeway that would hold up a rival, or that is of no more use. Once there is no rival,
-    /// keeping the lease brings a new grant.
-    pub(crate) async fn review_leeway(&self) -> Result<(), CatchUpError> {
-        match self.last_said() {
-            Some(said) if said.has_rival || !self.has_leeway(said).await? => {
-                self.renounce_leeway(said).await
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Spares the next gateway to start a wait, unless the ledger seems to have halted.
-    pub async fn leave_no_leeway(&self) -> Result<(), CatchUpError> {
-        match self.last_said().filter(|said| said.currency != Currency::Aged) {
-            Some(said) => self.renounce_leeway(said).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Only a run that is level may, for it has outwaited all who had the leeway before it. The
-    /// catalogue comes first, since a successor may act as soon as the ledger knows.
-    async fn renounce_leeway(&self, said: LeaseConfirmation) -> Result<(), CatchUpError> {
-        let Some((&lease, leeway)) = self.lease.get().zip(said.leeway) else { return Ok(()) };
-        self.catalogue.renounce(leeway).await?;
-        self.submit_for_lease(Action::RenounceLeeway { lease, since: leeway.since }).await
-    }
-
     /// Verifiers that answer us may still be cut off from each other.
     pub(super) fn were_verifiers_in_step(&self, within: Duration) -> bool {
         lock(&self.confirmations.in_step_at).is_some_and(|at| at.elapsed() < within)
     }
 
-    fn last_said(&self) -> Option<LeaseConfirmation> {
+    pub(super) fn last_said(&self) -> Option<LeaseConfirmation> {
         self.confirmations.latest.borrow().map(|yes| yes.said)
     }
 
@@ -149,60 +111,5 @@ impl Leadership {
     pub fn calendar(&self) -> Option<Calendar> {
         let yes = (*self.confirmations.latest.borrow())?;
         Some(Calendar::new(&self.profile, yes.said.window, yes.at.into()))
-    }
-
-    /// Returns once no gateway of an earlier lease can still be assured.
-    pub(crate) async fn outwait_predecessors(&self, lease: LeaseId) -> Result<(), CatchUpError> {
-        let leeway = self.until_seen_by_quorum(lease).await?.leeway;
-        let outlast = |age: Duration| sleep(age.mul_f64(CLOCK_SLACK));
-        let current = outlast(LeaseConfirmation::CURRENT_FOR);
-        let aged = outlast(LeaseConfirmation::CURRENT_FOR + self.profile.slot() * Leeway::SLOTS);
-        tokio::select! {
-            _ = future::join(current, self.until_seen_by_all(lease, leeway)) => Ok(()),
-            () = aged => Ok(()),
-            () = self.keep_lease(lease) => Err(CatchUpError::Leased),
-        }
-    }
-
-    /// From then on, no 2f+1 will tell a verifier that lacks our lease that it has missed nothing.
-    async fn until_seen_by_quorum(
-        &self,
-        lease: LeaseId,
-    ) -> Result<LeaseConfirmation, CatchUpError> {
-        let question = ConfirmLease(self.network.key().public());
-        loop {
-            let asked_epoch = self.network.committee().borrow().epoch;
-            let said = self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
-            if said.lease != Some(lease) {
-                self.submit_for_lease(Action::KeepLease(lease)).await?;
-            } else if said.epoch > asked_epoch {
-                tokio::join!(self.network.latest_committee(), sleep(RETRY_PAUSE));
-            } else {
-                return Ok(said);
-            }
-        }
-    }
-
-    /// Returns once no honest verifier is left on whose word the leeway could be used.
-    async fn until_seen_by_all(&self, lease: LeaseId, leeway: Option<Leeway>) {
-        let Some(Leeway { epoch, .. }) = leeway else { return };
-        let question = ConfirmLease(self.network.key().public());
-        let all = |committee: &Committee| committee.verifiers.len();
-        loop {
-            let said = self.network.ask_until(all, &question, ASK_TIMEOUT).await;
-            let is_their_committee = self.network.committee().borrow().epoch == epoch;
-            match said {
-                Ok(said) if is_their_committee && said.lease == Some(lease) => return,
-                Ok(_) if is_their_committee => sleep(RETRY_PAUSE).await,
-                _ => {
-                    tracing::warn!(
-                        slots = Leeway::SLOTS,
-                        "a verifier is out of reach or was replaced, and an earlier gateway may \
-                         still be answering on its word: waiting until that has run out"
-                    );
-                    sleep(if said.is_ok() { ASK_TIMEOUT } else { RETRY_PAUSE }).await;
-                }
-            }
-        }
     }
 }

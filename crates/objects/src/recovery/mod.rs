@@ -11,6 +11,7 @@ mod doubts;
 mod read_back;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use archive::Archive;
 use catalogue::{Bookmark, Catalogue, Gap, Progress, Run, RunId, Statement, Witness};
 use client::{Network, NoAnswer, SubmitError};
 use daemon::lock;
-use futures::future::OptionFuture;
+use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::schedule::Schedule;
 use protocol::calls::question::{Locate, Now, SectorsOf};
@@ -35,6 +36,8 @@ use crate::statements::StatementFile;
 const LOOKS_PER_TICK: u32 = 8;
 const QUESTIONS_AT_ONCE: usize = 32;
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// If its predecessors take longer than this to outwait, a gateway opens for reads meanwhile.
+const USUAL_WAIT: Duration = Duration::from_secs(6);
 
 /// What the ledger has of ours beyond a bookmark.
 struct Survey {
@@ -300,7 +303,18 @@ impl Recovery {
         let outwait =
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
-        tokio::try_join!(self.settle_all(retired), outwait, self.until_tick(first_tick)).map(drop)
+        let usual_wait = sleep(USUAL_WAIT);
+        let settle = future::try_join(self.settle_all(retired), self.until_tick(first_tick));
+        match future::try_select(pin!(outwait), pin!(settle))
+            .await
+            .map_err(|it| it.factor_first().0)?
+        {
+            Either::Left((_, settle)) => settle.await.map(drop),
+            Either::Right((_, outwait)) => tokio::select! {
+                outcome = outwait => outcome.map(drop),
+                () = usual_wait => Ok(()),
+            },
+        }
     }
 
     /// Once a quorum has shown our first tick, the key's next holder must count from a later one.
