@@ -17,5 +17,5 @@ Nodes also take turns, so each that hangs gets one place before any gets eight, 
 
 **Cost.** A check that is broken off is fetched again from its start.
 
-**What remains.** It takes a deadline, and at least 2 s, to see that a node is slow, and only so many checks fit in memory. So each further 64 hanging nodes, or 16 with batches of 16 MiB, can delay receipts by that much, once in a window.
-`hundreds_of_nodes_that_hang_hold_up_a_receipt_no_longer_than_sixteen_do` shows it, and is expected to fail.
+**What remained.** It takes a deadline, and at least 2 s, to see that a node is slow, and only so many checks fit in memory. So each further 64 hanging nodes, or 16 with batches of 16 MiB, can delay receipts by that much, once in a window.
+That went with [the full check of batches](sampled-masked-copies.md), as did the tests of batches named here. A receipt now waits only for its own three nodes.

@@ -72,6 +72,7 @@ fn run(input: &Input) -> Option<()> {
             mask(&batch, &bytes.to_bytes(&contents[which]), &pad.to_bytes(&contents[0]));
         }
         Attack::Opening { leaf, page, opening } => {
+            open_tied(&batches[which], &contents[which], (*leaf).into(), opening);
             open(&contents[which], (*leaf).into(), page, opening)?;
         }
     }
@@ -97,5 +98,22 @@ fn open(masked: &[u8], leaf: u64, page: &Damage, opening: &Damage) -> Option<()>
     let opening = opening.to_value(&honest)?;
     let verdict = opening.verify(&roots.commitment(), &Layout::PAGE, roots.0.len() as u32, leaf);
     assert_eq!(verdict.is_ok(), opening == honest);
+    Some(())
+}
+
+fn open_tied(batch: &Batch, plaintext: &[u8], leaf: u64, damage: &Damage) -> Option<()> {
+    let pad = vec![9; SEGMENT_BYTES];
+    let tie = Tie { mask: Mask::new(b"somewhere", batch), pad_root: DataRoot::of(&pad) };
+    let mut copy = plaintext.to_vec();
+    tie.mask.apply(pad.get(batch.bytes())?, &mut copy).ok()?;
+    let honest = tie.mask.open(leaf, &copy, &pad, plaintext).ok()?;
+    let (commitment, layout) =
+        (PageRoots::of(&copy).commitment(), Layout::new(SEGMENT_BYTES).ok()?);
+    tie.verify(&honest, &commitment, &layout, leaf).unwrap();
+
+    // No opening passes for a copy that is not masked.
+    let false_opening = damage.to_value(&tie.mask.open(leaf, plaintext, &pad, plaintext).ok()?)?;
+    let commitment = PageRoots::of(plaintext).commitment();
+    assert!(tie.verify(&false_opening, &commitment, &layout, leaf).is_err());
     Some(())
 }

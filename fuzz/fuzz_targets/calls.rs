@@ -81,7 +81,6 @@ const CALLS: &[fn(&[u8])] = &[
     call::<FreePadsBySeal>,
     call::<ExpectBatches>,
     call::<SealSoon>,
-    call::<FetchMasked>,
     call::<FetchPad>,
     certify_batch,
     question::<TailsOf>,

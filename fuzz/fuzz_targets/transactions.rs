@@ -95,7 +95,7 @@ fn actions(
         Scope::Backlog,
         Scope::Demand,
         Scope::Recheck,
-        Scope::Batch,
+        Scope::Retired,
         Scope::Seal,
         Scope::Pad,
     ];

@@ -134,7 +134,7 @@ async fn nodes_that_serve_only_verifiers_must_give_up_the_bytes_through_them_or_
 }
 
 #[tokio::test]
-async fn one_false_seal_costs_the_collateral_of_all_that_were_checked_with_it_and_a_false_batch_one()
+async fn one_false_seal_costs_the_collateral_of_all_that_were_checked_with_it_and_a_false_batch_is_refused()
  {
     // Long enough for a whole sector to be saved before its first seal is due.
     let profile = Profile { window_slots: 32, ..rig::small_profile() };
@@ -142,7 +142,7 @@ async fn one_false_seal_costs_the_collateral_of_all_that_were_checked_with_it_an
     rig.wait_until_sealed().await;
     let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
     let segments = rig.profile().sector_segments;
-    for (kind, forfeits) in [(Kind::Honest, 0), (Kind::Smudger, 1), (Kind::Gambler, segments)] {
+    for (kind, forfeits) in [(Kind::Honest, 0), (Kind::Faker, 0), (Kind::Gambler, segments)] {
         turn(&nodes[..1], kind).await;
         rig.wait_for_windows(0).await;
         let before = rig.status().await.nodes;
@@ -176,11 +176,13 @@ async fn a_fake_seal_is_in_no_receipt_and_the_upload_is_saved_elsewhere() {
     let rig = Setup::default().start().await;
     let faker = &rig.nodes()[..1];
     turn(faker, Kind::Faker).await;
-    let staked = rig.node_status(&faker[0]).await.collateral;
+    let wrong_openings =
+        async || rig.verifiers()[0].metric(r#"verifier_misses_total{reason="openings"}"#).await;
+    let before = wrong_openings().await;
     wait_for("an upload to meet the faker", async || {
         let receipt = rig.save("file", &random_bytes(500_000)).await;
         assert!(!rig.holders(&receipt).contains(&faker[0]));
-        rig.node_status(&faker[0]).await.collateral < staked
+        wrong_openings().await > before
     })
     .await;
     assert_eq!(rig.node_status(&faker[0]).await.replicas, 0);

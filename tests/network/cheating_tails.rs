@@ -223,9 +223,9 @@ async fn no_peer_serves_a_passing_node_a_batch_that_it_has_yet_to_seal() {
 }
 
 #[tokio::test]
-async fn a_batch_with_one_wrong_page_or_that_a_node_did_not_keep_is_in_no_certificate() {
+async fn a_batch_that_a_node_faked_or_did_not_keep_is_in_no_certificate() {
     let scene = Scene::honest(small_profile().window_slots).await;
-    for kind in [Kind::Smudger, Kind::Shirker] {
+    for kind in [Kind::Faker, Kind::Shirker] {
         scene.turn(1, kind).await;
         let before = scene.rig.status().await.nodes;
         let sector = scene.open().await;
@@ -234,12 +234,31 @@ async fn a_batch_with_one_wrong_page_or_that_a_node_did_not_keep_is_in_no_certif
         assert!(!scene.payer.has_certificate(sector.id, placed(&signatures)).await, "{kind:?}");
         for (before, after) in before.iter().zip(scene.rig.status().await.nodes) {
             let forfeits = after.collateral < before.collateral;
-            if after.id != scene.nodes[0].id || kind == Kind::Smudger {
-                assert_eq!(forfeits, after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
-            }
+            assert!(!forfeits || after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
         }
     }
     scene.rig.wait_for_windows(1).await;
+    assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
+}
+
+/// Four openings miss a false quarter about one time in three, and the slots then go on drawing.
+#[tokio::test]
+async fn a_node_that_commits_to_some_false_pages_is_refused_or_fails_a_challenge_of_its_tail() {
+    let scene = Scene::with(Kind::Smudger, LONG_WINDOW_SLOTS).await;
+    let is_faulty = async || scene.status(0).await.faulty_replicas > 0;
+    wait_for("false pages to be found in a slot", async || {
+        let sector = scene.open().await;
+        let (_, signatures) = scene.payer.mask(&sector, 0, 12).await;
+        scene.payer.append(&signatures).await.unwrap();
+        if !scene.payer.has_certificate(sector.id, placed(&signatures)).await {
+            return false;
+        }
+        let due = scene.due().await;
+        let is_over = async || is_faulty().await || scene.tails(0).await.segments.is_empty();
+        wait_for("a fault, or the seal", is_over).await;
+        is_faulty().await && scene.now().await.tick < due
+    })
+    .await;
     assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
 }
 

@@ -132,15 +132,13 @@ async fn a_leaked_beacon_earns_no_pass() {
 }
 
 #[tokio::test]
-async fn a_liar_gets_no_fake_batch_saved_and_no_true_one_called_forged() {
-    let Conspiracy { rig, friend, liar, .. } =
+async fn a_liar_gets_no_fake_batch_saved_and_costs_no_node_collateral() {
+    let Conspiracy { rig, .. } =
         Conspiracy::start(three_nodes(), Treachery::FalseReports, Kind::Faker).await;
     let (payer, before) = (Payer::new(&rig).await, rig.status().await.nodes);
     assert!(!payer.fill(&payer.open().await.unwrap(), 1).await);
-    let has_voted = async || liar.metric(r#"findings_total{scope="Batch"}"#).await >= 3.0;
-    wait_for("the liar to have voted on each node's batch", has_voted).await;
     for (before, after) in before.iter().zip(rig.status().await.nodes) {
-        assert_eq!(after.collateral < before.collateral, after.id == friend.id);
+        assert_eq!(after.collateral, before.collateral);
     }
 }
 

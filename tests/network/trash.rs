@@ -11,7 +11,7 @@ async fn a_refused_append_stays_readable_in_the_trash_through_a_kill_and_the_ope
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
     let payer = Payer::new(&rig).await;
     let node = &rig.nodes()[0];
-    turn(&rig.nodes()[2..], Kind::Smudger).await;
+    turn(&rig.nodes()[2..], Kind::Faker).await;
     rig.wait_for_windows(0).await;
     let mut refused = Vec::new();
     for _ in 0..2 {

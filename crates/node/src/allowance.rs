@@ -75,10 +75,8 @@ pub(crate) struct VerifierAllowances {
     by_key: Mutex<HashMap<PublicKey, Arc<OfVerifier>>>,
 }
 
-/// A receipt waits for a batch's check, so that has turns of its own. Anyone who pays can have a
-/// verifier read, so the reads have a reserve of their own too.
+/// Anyone who pays can have a verifier read, so the reads have a reserve of their own.
 pub(crate) struct OfVerifier {
-    pub(crate) batches: Allowance<()>,
     pub(crate) pads: Allowance<()>,
     pub(crate) seals: Allowance<()>,
     pub(crate) reads: Allowance<()>,
@@ -94,7 +92,6 @@ impl VerifierAllowances {
         let new = || {
             let checks = Arc::new(Reserve::small(self.cores.get(), Instant::now()));
             Arc::new(OfVerifier {
-                batches: Allowance::sharing((threads / 2).max(4), checks.clone()),
                 pads: Allowance::sharing(1, checks.clone()),
                 seals: Allowance::sharing(threads.div_ceil(8), checks),
                 reads: Allowance::new(threads.div_ceil(8), self.cores),

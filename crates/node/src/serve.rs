@@ -10,8 +10,8 @@ use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    ExpectBatches, FetchMasked, FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified,
-    MaskBatch, SealSoon,
+    ExpectBatches, FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, MaskBatch,
+    SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::witness::RecallMark;
@@ -56,9 +56,6 @@ impl Node {
             })
             .route::<SealSoon>(|node: Arc<Self>, caller, call| async move {
                 node.tails.seal_soon(caller, call)
-            })
-            .route_if::<FetchMasked>(verifiers, |node: Arc<Self>, caller, call| {
-                node.clone().timed("fetch_masked", node.tails.clone().fetch_masked(caller, call))
             })
             .route_if::<FetchPad>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_pad", node.tails.clone().fetch_pad(caller, call))

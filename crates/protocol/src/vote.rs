@@ -81,8 +81,8 @@ pub enum Scope {
     /// Read a segment that was unreadable or lost, to see whether it still is, or all that a node
     /// has offered of a degraded sector.
     Recheck,
-    /// Check all of a masked batch against its pad and its hash. A receipt waits for this.
-    Batch,
+    /// Never asked for. It keeps the encodings of the later variants.
+    Retired,
     /// Decode segments of a tail that a node has sealed in the background.
     Seal,
     /// Decode a pad.

@@ -15,8 +15,6 @@ pub(crate) struct Workers {
     pub(crate) proofs: Pool,
     /// Does what callers ask.
     pub(crate) answers: Pool,
-    /// Checks masked batches. Receipts wait for these, and must not queue behind decodes.
-    pub(crate) unmasking: Pool,
     /// Decodes new seals, pads and samples of repairs, and checks reads.
     pub(crate) decoding: Pool,
     /// Decodes repaired replicas.
@@ -30,7 +28,6 @@ impl Workers {
             blocks: Pool::start("blocks", threads(4), None)?,
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,
-            unmasking: Pool::start("unmasking", threads(4), None)?,
             decoding: Pool::start("decoding", threads(8), Some(Priority::Low))?,
             backlog: Pool::start("backlog", threads(32), Some(Priority::Lowest))?,
         })

@@ -13,10 +13,10 @@ use bytes::Bytes;
 use client::SubmitError;
 use daemon::lock;
 use node::store::{Replica, Sealed, Segment};
-use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Opening, PAGE_BYTES, PageRoots};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Opening, PageRoots};
 use protocol::calls::node::{Chunks, NodeError, Read, Target};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{BatchesOf, FetchMasked, MaskBatch, MaskedPages, Tails, TailsOf};
+use protocol::calls::tails::{BatchesOf, MaskBatch, Tails, TailsOf};
 use protocol::{
     Action, Masked, PadId, PadState, PlacedBatch, Rejection, ReplicaId, SealCommit, Signed, Stage,
     TailSegment,
@@ -92,7 +92,7 @@ impl Rogue {
         let batch = Batch::of(call.first_page, &call.bytes)?;
         let placed = PlacedBatch { segment: call.segment, batch };
         let pad = call.pad.unwrap_or_else(|| self.masker.pick_pad());
-        let wanted = FetchMasked { replica: seat.replica, placed, pad };
+        let wanted = (seat.replica, placed, pad);
         let commitment = PageRoots::of(&self.mask(trick, wanted, &call.bytes).await).commitment();
         lock(&self.masker.signed).insert((seat.replica, placed));
         if let Some(keeper) = trick.keeper(self) {
@@ -106,7 +106,7 @@ impl Rogue {
     async fn mask(
         &self,
         trick: &(impl Trick + ?Sized),
-        FetchMasked { replica, placed, pad }: FetchMasked,
+        (replica, placed, pad): (ReplicaId, PlacedBatch, PadId),
         plaintext: &[u8],
     ) -> Vec<u8> {
         let mask = pad.mask(&self.network.genesis().key, &self.key(), replica, &placed);
@@ -117,32 +117,21 @@ impl Rogue {
         masked
     }
 
-    pub(crate) async fn masked_pages(
-        &self,
-        trick: &(impl Trick + ?Sized),
-        call: FetchMasked,
-    ) -> Option<MaskedPages> {
-        if !trick.shows_masked() {
-            return std::future::pending().await;
-        }
-        let plaintext = trick.recall(self, call.replica, call.placed).await?;
-        let masked = self.mask(trick, call, &plaintext).await.into();
-        let pad = self.pad(trick, call.pad).await;
-        let pad_proof = DataTree::build(&pad).ok()?.prove(call.placed.batch.chunks()).ok()?;
-        Some(MaskedPages { masked, pad: pad.slice(call.placed.batch.bytes()), pad_proof })
-    }
-
     pub(crate) async fn open_masked(
         &self,
         trick: &(impl Trick + ?Sized),
         target: &Target,
     ) -> Option<Opening> {
+        if !trick.shows_masked() {
+            return std::future::pending().await;
+        }
         let found = target.masked?;
-        let wanted = FetchMasked { replica: target.replica, placed: found.placed, pad: found.pad };
+        let wanted = (target.replica, found.placed, found.pad);
         let plaintext = trick.recall(self, target.replica, found.placed).await?;
         let masked = self.mask(trick, wanted, &plaintext).await;
-        let page = masked.chunks(PAGE_BYTES).nth(PageRoots::page_of(target.leaf) as usize)?;
-        PageRoots::of(&masked).open(target.leaf, page).ok()
+        let mask =
+            found.pad.mask(&self.network.genesis().key, &self.key(), target.replica, &found.placed);
+        mask.open(target.leaf, &masked, &self.pad(trick, found.pad).await, &plaintext).ok()
     }
 
     /// Serves a read from the plaintext that it has kept.

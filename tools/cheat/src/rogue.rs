@@ -8,8 +8,8 @@ use client::Network;
 use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
-use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
-use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, FreePadsBySeal, MaskBatch, TailsOf};
+use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read};
+use protocol::calls::tails::{FetchPad, FreePads, FreePadsBySeal, MaskBatch, TailsOf};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
@@ -69,9 +69,6 @@ impl Rogue {
             )
             .route::<MaskBatch>(|(rogue, trick): State, _, call| async move {
                 trick.mask(&rogue, call).await
-            })
-            .route::<FetchMasked>(|(rogue, trick): State, _, call| async move {
-                rogue.masked_pages(&*trick, call).await.ok_or(NodeError::NotFound)
             })
             .route::<FetchPad>(|(rogue, trick): State, _, FetchPad(pad)| async move {
                 Ok(rogue.pad(&*trick, pad).await)

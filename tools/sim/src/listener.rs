@@ -33,6 +33,8 @@ impl Listener {
         let leaked = (!summons.challenge.targets.is_empty()).then_some(leaked);
         let reply = self.visit(summons, &scene.plan, scene.now).challenge(leaked, &mut scene.luck);
         let reply = reply.filter(|_| !self.silent.contains(&(summons.node.0 as usize)));
+        let reply =
+            reply.map(|reply| self.visit(summons, &scene.plan, scene.now).forge(reply, summons));
         scene.observer.challenged(self.seat, &self.ledger, summons, reply, self.listen_for);
         self.hear(summons, reply, scene)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledger::Answers;
+use ledger::{Answers, Summons};
 use proof::{SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
 use protocol::{Action, PublicKey, RepairTerms, ReplicaId, Scope, SecretKey};
@@ -76,6 +76,17 @@ impl Visit<'_> {
         })
     }
 
+    /// A forger masks honestly in half of its sectors, or it would never have a seal to forge.
+    pub(crate) fn forge(&self, reply: Reply, summons: &Summons) -> Reply {
+        let mut masked = summons.challenge.targets.iter().filter(|it| it.masked.is_some());
+        let is_false = self.plan.conduct[self.node] == Conduct::Forges
+            && masked.any(|it| it.replica.sector.0.is_multiple_of(2));
+        match reply {
+            Reply::Sound(at) if is_false => Reply::Empty(at),
+            reply => reply,
+        }
+    }
+
     fn reseal(&self, earliest: Millis, leaked: Millis, quarter_deadlines: u64) -> Reply {
         let takes = u64::from(self.plan.shape.deadline_ms) * quarter_deadlines / 4;
         Reply::Resealed(earliest.max(leaked + takes))
@@ -88,10 +99,6 @@ impl Visit<'_> {
             _ if self.plan.faults.has(self.now, Fault::NodeWiped(self.node)) => stuck,
             (Conduct::Hoards, Scope::Service | Scope::Recheck) => stuck,
             (Conduct::Forges, Scope::Repair | Scope::Backlog | Scope::Seal) => Examined::Forged,
-            // It masks honestly in half of its sectors, or it would never have a seal to forge.
-            (Conduct::Forges, Scope::Batch) if duty.replica.sector.0.is_multiple_of(2) => {
-                Examined::Forged
-            }
             _ => Examined::Sound,
         }
     }

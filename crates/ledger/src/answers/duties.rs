@@ -1,11 +1,13 @@
 //! What the ledger wants of its verifiers: rounds to run and inspections to make.
 
-use proof::{Commitment, Dice, Layout, Pick, Seed, challenge};
-use protocol::calls::node::{Challenge, Target};
+use std::collections::BTreeMap;
+
+use proof::{Commitment, Dice, Layout, Pick, Seed, Tie, challenge};
+use protocol::calls::node::{Challenge, MaskedTarget, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
 use crate::rules::Draw;
-use crate::state::{Claim, Debut, Place, Purpose, Sector};
+use crate::state::{BatchKey, Claim, Debut, Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -21,6 +23,8 @@ pub struct Summons {
     pub challenge: Challenge,
     /// What each target's opening must lead to.
     pub commitments: Vec<Commitment>,
+    /// What else the openings of masked targets must lead to, by their places in the challenge.
+    pub ties: BTreeMap<usize, Tie>,
 }
 
 /// Why a slot asks for an opening.
@@ -56,7 +60,9 @@ impl Ledger {
         nodes.map(move |node| {
             let (targets, commitments) = self.targets(round, node, seed).into_iter().unzip();
             let challenge = Challenge { round: round.opened.round, targets };
+            let tie = |(place, target)| Some((place, self.tie(node, target)?));
             Summons {
+                ties: challenge.targets.iter().enumerate().filter_map(tie).collect(),
                 node,
                 peer: self.peer(node),
                 present: self.is_present(node),
@@ -64,6 +70,21 @@ impl Ledger {
                 commitments,
             }
         })
+    }
+
+    fn tie(&self, node: NodeId, target: &Target) -> Option<Tie> {
+        let MaskedTarget { placed, pad } = target.masked?;
+        let (sector, first_page) = (target.replica.sector, placed.batch.first_page);
+        let saved =
+            self.tables.batches.get(BatchKey { sector, segment: placed.segment, first_page });
+        if saved.is_some_and(|saved| saved.from <= self.head.sampled_after) {
+            return None;
+        }
+        // A pad that an open round names can be gone only if its batch has been refused.
+        let pad_root = self.pad(node, pad)?.root;
+        let mask =
+            pad.mask(&self.genesis().key, &self.tables.nodes[node].key, target.replica, &placed);
+        Some(Tie { mask, pad_root })
     }
 
     fn targets(&self, round: &Round, id: NodeId, seed: &Seed) -> Vec<Draw> {

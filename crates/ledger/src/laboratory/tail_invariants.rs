@@ -108,8 +108,10 @@ impl Ledger {
         }
         let mut checks = Vec::new();
         for (sector, append) in self.tables.batch_appends.iter() {
-            let copies = (0..).zip(append.copies);
-            checks.extend(copies.map(|(number, it)| (Scope::Batch, sector, number, it.progress)));
+            for (number, copy) in (0..).zip(append.copies) {
+                let replica = ReplicaId { sector, number };
+                assert!(copy.has_passed || challenged.contains(&replica), "{replica} has no round");
+            }
         }
         for (sector, tail) in self.tables.tails.iter() {
             for (&number, replica) in &tail.replicas {
@@ -125,7 +127,7 @@ impl Ledger {
             inspected.extend((!progress.inspected).then_some((scope, replica)));
         }
         let asked = self.tables.inspections.keys();
-        let asked = asked.filter(|(scope, _)| matches!(scope, Scope::Batch | Scope::Seal));
+        let asked = asked.filter(|(scope, _)| *scope == Scope::Seal);
         assert_eq!(asked.collect::<BTreeSet<_>>(), inspected, "inspections of tails");
     }
 

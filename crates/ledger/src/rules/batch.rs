@@ -1,8 +1,8 @@
 //! How a masked batch comes onto the ledger. A receipt waits for this, and not for a seal:
 //!
 //! ```text
-//! three nodes sign -> the owner appends -> three first challenges and three checks pass -> saved
-//!                                      \______________ any failure, or too long _________-> refused
+//! three nodes sign -> the owner appends -> three first challenges pass -> saved
+//!                                      \___ any failure, or too long ___-> refused
 //! ```
 //!
 //! Either end is one step for all the nodes. A refusal closes the sector, so each place in a sector
@@ -11,16 +11,12 @@
 use std::collections::BTreeMap;
 
 use protocol::{
-    Credits, Finding, Masked, NodeId, PlacedBatch, PublicKey, REPLICAS, Rejection, ReplicaId,
-    Scope, SectorId, Signed,
+    Credits, Masked, PlacedBatch, PublicKey, REPLICAS, Rejection, ReplicaId, SectorId, Signed,
 };
 
 use super::require;
 use crate::Ledger;
-use crate::state::{
-    BatchAppend, Claim, Debut, Inspection, MaskedCopy, PadUsage, Progress, Purpose, Seat, Sector,
-    Subject,
-};
+use crate::state::{BatchAppend, Claim, Debut, MaskedCopy, PadUsage, Purpose, Seat, Sector};
 
 impl Ledger {
     pub(super) fn append_batch(
@@ -50,7 +46,8 @@ impl Ledger {
         let copies = std::array::from_fn(|seat| MaskedCopy {
             node: sector.seats[seat].node(),
             pad: signed[seat].statement.pad,
-            progress: Progress::unchecked(signed[seat].statement.commitment),
+            commitment: signed[seat].statement.commitment,
+            has_passed: false,
         });
         let began = self.head.tick;
         let append = BatchAppend { placed, copies, escrow, surcharge, began, is_last: false };
@@ -101,23 +98,16 @@ impl Ledger {
         require(self.is_genuine(signed), Rejection::Forged)
     }
 
-    /// Lends the pads, and asks for three inspections and one round.
+    /// Lends the pads, and asks for the first challenges.
     fn begin_checks(&mut self, sector: SectorId, append: &BatchAppend) {
         let placed = append.placed;
         let segments = placed.segment..placed.segment + 1;
         let mut debuts = BTreeMap::new();
-        for (number, MaskedCopy { node, pad, progress }) in (0..).zip(append.copies) {
+        for (number, MaskedCopy { node, pad, commitment, .. }) in (0..).zip(append.copies) {
             let replica = ReplicaId { sector, number };
             if append.starts_segment() {
                 self.set_pad_usage(node, pad, PadUsage::Lent { replica, segment: placed.segment });
             }
-            let pad_root = self.pad(node, pad).expect("the pad was checked").root;
-            let commitment = progress.commitment;
-            self.request(Inspection {
-                commitment,
-                subject: Subject::Batch { placed, pad, pad_root },
-                ..self.inspection_of(Scope::Batch, replica, segments.clone())
-            });
             let claim = Claim::Batch { placed, pad };
             debuts.insert(node, Debut { claim, replica, segments: segments.clone(), commitment });
         }
@@ -128,25 +118,15 @@ impl Ledger {
         self.tables.batch_appends.get(sector).is_some_and(|append| append.placed == *placed)
     }
 
-    pub(super) fn batch_inspected(&mut self, replica: ReplicaId, node: NodeId, finding: Finding) {
-        if finding == Finding::Forged {
-            self.forfeit_for_forgery(node, 1);
-        }
-        match finding {
-            Finding::Sound => self.advance_batch(replica, |progress| progress.inspected = true),
-            Finding::Forged | Finding::Undelivered => self.refuse_batch(replica.sector),
-        }
-    }
-
-    /// Records a check that passed, and saves the batch if that was the last.
-    pub(super) fn advance_batch(&mut self, replica: ReplicaId, step: fn(&mut Progress)) {
+    /// Records a first challenge that passed, and saves the batch if that was the last.
+    pub(super) fn batch_challenged(&mut self, replica: ReplicaId) {
         let id = replica.sector;
         let Some(append) = self.tables.batch_appends.get_mut(id) else { return };
-        step(&mut append.copies[replica.number as usize].progress);
-        if !append.copies.iter().all(|copy| copy.progress.has_passed()) {
+        append.copies[replica.number as usize].has_passed = true;
+        if !append.copies.iter().all(|copy| copy.has_passed) {
             return;
         }
-        let Some(append) = self.take_batch_append(id) else { return };
+        let Some(append) = self.tables.batch_appends.remove(id) else { return };
         if append.starts_segment() {
             // A window may have closed since the price was put down.
             let sector = self.tables.sectors[id];
@@ -158,7 +138,7 @@ impl Ledger {
 
     /// Ends this sector's append, if one is under way, with nothing saved.
     pub(super) fn refuse_batch(&mut self, id: SectorId) {
-        let Some(append) = self.take_batch_append(id) else { return };
+        let Some(append) = self.tables.batch_appends.remove(id) else { return };
         if append.starts_segment() {
             for copy in append.copies {
                 self.set_pad_usage(copy.node, copy.pad, PadUsage::Free);
@@ -169,14 +149,6 @@ impl Ledger {
         self.release_escrow(self.treasury(), fee);
         self.release_escrow(self.tables.sectors[id].owner, held - fee);
         self.close_sector(id);
-    }
-
-    fn take_batch_append(&mut self, sector: SectorId) -> Option<BatchAppend> {
-        let append = self.tables.batch_appends.remove(sector)?;
-        for number in 0..REPLICAS as u32 {
-            self.tables.inspections.remove((Scope::Batch, ReplicaId { sector, number }));
-        }
-        Some(append)
     }
 
     pub(super) fn refuse_overdue_batches(&mut self) {

@@ -99,7 +99,7 @@ impl Ledger {
         let replica = debut.replica;
         match debut.claim {
             Claim::Repair => self.repair_challenged(debut, seed),
-            Claim::Batch { .. } => self.advance_batch(replica, |it| it.challenged = true),
+            Claim::Batch { .. } => self.batch_challenged(replica),
             Claim::Seal { .. } => self.advance_seal(replica, |it| it.challenged = true),
         }
     }

@@ -173,7 +173,7 @@ impl Ledger {
             Scope::Demand | Scope::Recheck => {
                 self.settle_read(replica, inspection.segments.start, sound);
             }
-            Scope::Batch => self.batch_inspected(replica, inspection.node, finding),
+            Scope::Retired => {}
             Scope::Seal => self.seal_inspected(&inspection, finding),
             Scope::Pad => self.pad_inspected(&inspection, finding),
         }

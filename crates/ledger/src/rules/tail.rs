@@ -58,7 +58,7 @@ impl Ledger {
             self.start_segment(id, append);
         }
         let key = BatchKey { sector: id, segment, first_page: batch.first_page };
-        let commitments = append.copies.map(|copy| copy.progress.commitment);
+        let commitments = append.copies.map(|copy| copy.commitment);
         self.tables
             .batches
             .insert(key, SavedBatch { batch, commitments, from: self.head.next_round });

@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use proof::{Commitment, DataRoot, SealedRoot, SectorRoot};
-use protocol::{
-    Finding, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, Scope, SegmentSet, Tick,
-};
+use protocol::{Finding, NodeId, PadId, PublicKey, ReplicaId, Scope, SegmentSet, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::SlotCount;
@@ -86,15 +84,8 @@ pub enum Subject {
         /// holder committed and never showed.
         sealed: Vec<SealedRoot>,
     },
-    /// A masked batch, whose pages are under the inspection's commitment.
-    Batch {
-        /// The batch.
-        placed: PlacedBatch,
-        /// The pad that masks it.
-        pad: PadId,
-        /// That pad's root.
-        pad_root: DataRoot,
-    },
+    /// Never asked for. It keeps the encoding of the next variant.
+    Retired,
     /// A pad. It belongs to no replica, so the inspection's `replica` is only a unique name.
     Pad {
         /// Its number.

@@ -110,6 +110,9 @@ pub(crate) struct Head {
     pub(crate) next_turn: Option<Turn>,
     /// How many repairs had been done when the queue was last empty.
     pub(crate) repairs_before_flood: u64,
+    /// Batches saved up to this round were checked whole under the previous rules. Their nodes may
+    /// run that release still, and so need only open them against their commitments.
+    pub(crate) sampled_after: RoundId,
     pub(crate) totals: Totals,
 }
 
@@ -299,6 +302,7 @@ impl Ledger {
             next_retired: SectorId(0),
             next_turn: None,
             repairs_before_flood: 0,
+            sampled_after: RoundId(0),
             totals: Totals::default(),
         };
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }

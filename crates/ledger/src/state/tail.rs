@@ -46,7 +46,9 @@ impl BatchAppend {
 pub(crate) struct MaskedCopy {
     pub(crate) node: NodeId,
     pub(crate) pad: PadId,
-    pub(crate) progress: Progress,
+    pub(crate) commitment: Commitment,
+    /// Whether it has passed its first challenge.
+    pub(crate) has_passed: bool,
 }
 
 /// Where a batch starts.

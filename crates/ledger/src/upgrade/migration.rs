@@ -151,6 +151,7 @@ fn head(old: &previous::Head) -> Head {
         next_retired: recode(&old.next_retired),
         next_turn: recode(&old.next_turn),
         repairs_before_flood: old.repairs_before_flood,
+        sampled_after: recode(&old.next_round),
         totals: recode(&old.totals),
     }
 }

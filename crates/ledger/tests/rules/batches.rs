@@ -14,13 +14,11 @@ fn a_batch_is_certified_masked_then_sealed_and_at_last_forgotten() {
     let mut world = World::with_pads(3);
     let sector = world.open();
     let first = world.begin_batch(sector, 3);
-    world.inspect(Scope::Batch, Finding::Sound);
     assert_eq!(world.batch_outcome(sector, first), None);
     world.other_rounds();
     let second = world.begin_batch(sector, 2);
-    world.other_rounds();
     assert_eq!(world.batch_outcome(sector, second), None);
-    world.inspect(Scope::Batch, Finding::Sound);
+    world.other_rounds();
 
     let saved = world.batch_outcome(sector, second).unwrap().unwrap();
     assert_eq!(saved.contents, Contents::Batch(second));
@@ -175,22 +173,15 @@ fn of_two_batches_for_one_place_one_is_saved_and_the_other_refused_with_nobody_f
 }
 
 #[test]
-fn one_wrong_page_is_in_no_certificate_and_costs_only_its_node() {
+fn a_batch_with_one_wrong_opening_is_in_no_certificate_and_faults_no_other_node() {
     let mut world = World::with_pads(3);
     let (sector, first) = world.save_tail();
     let second = world.begin_batch(sector, 2);
-    world.other_rounds();
     let forger = world.holders(sector)[1];
-    for (number, finding) in [(0, Finding::Sound), (2, Finding::Sound), (1, Finding::Forged)] {
-        world.inspect_one(Scope::Batch, ReplicaId { sector, number }, finding);
-    }
+    world.fail_first_challenge(forger, Miss::Openings(vec![2]));
     assert_eq!(world.batch_outcome(sector, second), Some(Err(Uncertified::Refused)));
     assert!(world.batch_outcome(sector, first).unwrap().is_ok());
     assert!(!world.sector(sector).open);
-    assert_eq!(
-        world.node(forger).collateral,
-        STAKE - world.ledger.profile().prices.segment_collateral
-    );
     world.slots_sealing(2 * WINDOW_SLOTS, &[]);
     world.assert_no_faults_but(&[forger]);
 }

@@ -49,6 +49,7 @@ fn draws_fall_evenly_on_the_filled_pages_and_on_no_other() {
     for seed in 0..4000u32 {
         let seed = proof::Seed::of(&seed.to_le_bytes());
         let summons = world.ledger.summonses(round, &seed).next().unwrap();
+        assert_eq!(summons.ties.len(), summons.challenge.targets.len());
         for (target, commitment) in summons.challenge.targets.iter().zip(summons.commitments) {
             let placed = target.masked.unwrap().placed;
             assert!(

@@ -36,7 +36,6 @@ struct Seen {
     /// Which of the two batches the ledger took first.
     taken: Option<usize>,
     challenged: [bool; REPLICAS],
-    checked: [bool; REPLICAS],
     voided: bool,
     waited: bool,
     /// The first final answer about each batch: whether it was saved.
@@ -51,7 +50,6 @@ enum Step {
     Close,
     /// The round that challenges this seat is judged, and goes so for it and well for any others.
     Challenge(usize, Option<bool>),
-    Inspect(usize, Finding),
     WaitTooLong,
 }
 
@@ -95,16 +93,13 @@ impl Run {
         Some(())
     }
 
-    /// Rounds and inspections are told apart by what is pending, and not by their serial numbers.
+    /// Rounds are told apart by what is pending, and not by their serial numbers.
     fn note_records(&mut self) {
         let challenged: BTreeSet<_> = self.first_challenges().into_iter().map(|it| it.1).collect();
-        let asked = self.world.ledger.inspections(Scope::Batch, ReplicaId::FIRST);
-        let inspected: Vec<_> = asked.map(|asked| asked.replica).collect();
         let (status, mut pages) = self.world.records();
         pages.retain(|id, _| ![ROUNDS_TABLE, INSPECTIONS_TABLE].contains(&id.table));
         pages.retain(|id, _| !FRESH_AND_BATCHES_TABLES.contains(&id.table));
-        self.seen.records =
-            proof::Seed::of(&codec::encode(&(status, pages, challenged, inspected))).0;
+        self.seen.records = proof::Seed::of(&codec::encode(&(status, pages, challenged))).0;
     }
 }
 
@@ -125,8 +120,6 @@ impl Model for Append {
         for seat in 0..REPLICAS {
             steps.extend([true, false].map(|passes| Step::Challenge(seat, Some(passes))));
             steps.extend((!run.seen.voided).then_some(Step::Challenge(seat, None)));
-            let findings = [Finding::Sound, Finding::Forged, Finding::Undelivered];
-            steps.extend(findings.map(|finding| Step::Inspect(seat, finding)));
         }
     }
 
@@ -141,12 +134,6 @@ impl Model for Append {
             Step::Complete => run.world.complete(SECTOR, 0),
             Step::Close => _ = run.world.send(&payer(), Action::CloseSector(SECTOR)),
             Step::Challenge(seat, passes) => run.challenge(seat, passes)?,
-            Step::Inspect(seat, finding) => {
-                let replica = ReplicaId { sector: SECTOR, number: seat as u32 };
-                run.world.ledger.inspection(Scope::Batch, replica)?;
-                run.world.inspect_one(Scope::Batch, replica, finding);
-                run.seen.checked[seat] |= finding == Finding::Sound;
-            }
             Step::WaitTooLong => {
                 (0..=profile().append_ticks)
                     .for_each(|_| run.world.report(run.world.next_slot(), None));
@@ -159,7 +146,6 @@ impl Model for Append {
         if outcomes == [Some(false); 2] {
             // Nothing that was noted matters any more, which keeps the search small.
             run.seen.challenged = Default::default();
-            run.seen.checked = Default::default();
             run.seen.voided = true;
             run.seen.waited = true;
         }
@@ -173,9 +159,9 @@ impl Model for Append {
                 model.outcomes(run) == run.seen.first_outcomes
             }),
             Property::<Self>::always(
-                "saved just when all three passed both checks",
+                "saved just when all three passed their first challenges",
                 |model, run| {
-                    let passed = run.seen.challenged.iter().chain(&run.seen.checked).all(|&it| it);
+                    let passed = run.seen.challenged.iter().all(|&it| it);
                     let saved = model.outcomes(run).iter().position(|it| *it == Some(true));
                     saved == run.seen.taken.filter(|_| passed)
                 },

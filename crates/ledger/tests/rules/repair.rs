@@ -58,7 +58,12 @@ fn a_lost_region_is_rebuilt_in_three_other_regions_at_its_own_expense() {
 #[test]
 fn sectors_with_the_fewest_survivors_go_first() {
     let mut world = World::new(5, 5);
-    let sectors = world.save_many(16, 1);
+    let mut sectors = world.save_many(16, 1);
+    let is_on_both =
+        |world: &World, sector| [0, 1].iter().all(|it| world.holders(sector).contains(it));
+    while sectors.iter().filter(|&&sector| is_on_both(&world, sector)).count() < 4 {
+        sectors.extend(world.save_many(1, 1));
+    }
     world.windows(1);
     kill(&mut world, |node| node < 2);
     world.windows(profile().repair_after);

@@ -45,8 +45,8 @@ fn every_way_to_fail_refuses_for_good_and_returns_the_escrow_less_a_fee() {
             let holder = world.holders(sector)[1];
             world.conduct[holder as usize] = Conduct::Lacks(sector);
         },
-        |world, _| world.inspect(Scope::Batch, Finding::Forged),
-        |world, _| world.inspect(Scope::Batch, Finding::Undelivered),
+        |world, _| world.fail_first_challenge(0, Miss::Openings(vec![3])),
+        |world, _| world.fail_first_challenge(2, Miss::Silent),
         |world, sector| {
             world.must(&payer(), Action::CloseSector(sector));
         },
@@ -74,7 +74,7 @@ fn a_refusal_keeps_what_was_saved_before() {
     let replica = ReplicaId { sector, number: 0 };
     let placed = world.begin_segment(sector);
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Keep]);
-    world.inspect(Scope::Batch, Finding::Undelivered);
+    world.fail_first_challenge(0, Miss::Silent);
     assert_eq!(outcome(&world, sector, 2), Some(Err(Refused)));
     assert!(outcome(&world, sector, 1).unwrap().is_ok());
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Closed { segments: 1 }]);
@@ -119,7 +119,6 @@ fn a_void_first_challenge_is_repeated_with_fresh_randomness() {
     let mut world = World::new(3, 3);
     let sector = world.open();
     let placed = world.begin_segment(sector);
-    world.inspect(Scope::Batch, Finding::Sound);
     let first = |world: &World| world.ledger.rounds().find(|r| !r.is_slot()).unwrap().opened.round;
     let old_beacon = world.beacon(first(&world));
     world.report(first(&world), None);

@@ -89,7 +89,7 @@ impl TailHistory {
                 self.history.send(&key("node", node), action);
             }
             77..=81 => {
-                let scope = [Scope::Batch, Scope::Seal, Scope::Pad][a as usize % 3];
+                let scope = [Scope::Seal, Scope::Pad][a as usize % 2];
                 world.inspect(scope, finding.unwrap_or(Finding::Sound));
             }
             82 => self.history.send(&key("node", node), Action::WithdrawPad(PadId(b % PADS))),

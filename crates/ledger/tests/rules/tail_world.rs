@@ -129,7 +129,11 @@ impl World {
 
     pub(crate) fn pass_batch_checks(&mut self) {
         self.other_rounds();
-        self.inspect(Scope::Batch, Finding::Sound);
+    }
+
+    pub(crate) fn fail_first_challenge(&mut self, node: u32, miss: Miss) {
+        let round = self.ledger.rounds().find(|round| !round.is_slot()).unwrap().opened.round;
+        self.report(round, Some(vec![(NodeId(node), miss)]));
     }
 
     pub(crate) fn save_batch(&mut self, sector: SectorId, pages: u32) -> PlacedBatch {

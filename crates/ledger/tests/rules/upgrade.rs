@@ -6,7 +6,10 @@ use ledger::upgrade::{Precheck, PreviousLedger, Ready};
 use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::release::ReleaseOf;
 use protocol::calls::tails::Uncertified;
-use protocol::{Action, Profile, RULES_VERSION, Rejection, Release, ReplicaId, SegmentSet, Signed};
+use protocol::{
+    Action, Finding, Profile, RULES_VERSION, Rejection, Release, ReplicaId, Scope, SegmentSet,
+    Signed, Tick, Vote,
+};
 
 use crate::tail_world::{self, PADS};
 use crate::world::{Conduct, FUNDS, SECTOR_SEGMENTS, World, key, payer, profile, treasury};
@@ -78,11 +81,35 @@ fn logged_world(profile: Profile, nodes: u32) -> World {
     world
 }
 
+fn recode<T: serde::de::DeserializeOwned>(value: &impl serde::Serialize) -> T {
+    codec::decode(&codec::encode(value)).unwrap()
+}
+
 /// Runs those blocks under the previous rules, and goes on from the migration of the result.
 fn replay_and_migrate(world: &mut World) {
     let mut previous = PreviousLedger::new(world.ledger.genesis().clone(), 9);
-    for transactions in world.log.take().unwrap() {
+    // The previous rules also inspected each batch, and so numbered later inspections otherwise.
+    // This twin shows which votes they lack.
+    let mut twin = rules_9::Ledger::new(recode(world.ledger.genesis()));
+    for mut transactions in world.log.take().unwrap() {
+        for (_, asked) in twin.tables.inspections.iter() {
+            let (scope, replica, serial) = recode(&(asked.scope, asked.replica, asked.serial));
+            let vote =
+                Action::Vote(Vote::Inspected { scope, replica, serial, finding: Finding::Sound });
+            for voter in (0..2)
+                .filter(|_| matches!(scope, Scope::Retired | Scope::Seal | Scope::Pad))
+                .map(|it| key("verifier", it))
+            {
+                let mut transaction = world.sign(&voter, vote.clone()).statement;
+                transaction.expires = Tick(twin.head.tick.0).after(1);
+                let signed = Signed::new(transaction, &world.ledger.genesis().key, &voter);
+                transactions.insert(0, codec::encode(&signed).into());
+            }
+        }
         block(&mut previous, &transactions);
+        let height = previous.height();
+        let digest = proof::Seed::of(&height.to_le_bytes()).0;
+        twin.apply_prechecked(height, digest, &transactions, <_>::default());
     }
     world.ledger = previous.migrate();
     world.ledger.assert_invariants();

@@ -13,12 +13,12 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 use std::time::SystemTime;
 
 use daemon::lock;
 use itertools::Itertools;
-use proof::{Batch, Commitment, DataRoot, Opening, PAGE_BYTES, PageRoots, SealedRoot};
+use proof::{Batch, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot};
 use protocol::{Certified, PadId, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -65,9 +65,22 @@ struct BatchFile {
     path: PathBuf,
     offset: usize,
     replica: Replica,
-    page_roots: PageRoots,
+    trees: Arc<BatchTrees>,
     written: SystemTime,
     is_suspect: AtomicBool,
+}
+
+/// What a batch's openings are made with.
+pub(super) struct BatchTrees {
+    pub(super) masked: PageRoots,
+    /// It is not stored, so it is missing until the batch has been masked or read since the start.
+    pub(super) plaintext: OnceLock<PageTree>,
+}
+
+impl BatchTrees {
+    fn new(masked: PageRoots) -> Arc<Self> {
+        Arc::new(Self { masked, plaintext: OnceLock::new() })
+    }
 }
 
 /// A batch that the ledger has not been seen to list.
@@ -153,7 +166,7 @@ impl BatchStore {
             path: path.to_owned(),
             offset,
             replica,
-            page_roots: PageRoots(page_roots),
+            trees: BatchTrees::new(PageRoots(page_roots)),
             written: path.metadata()?.modified()?,
             is_suspect: true.into(),
         };
@@ -220,7 +233,7 @@ impl BatchStore {
             path,
             offset: frame.len(),
             replica,
-            page_roots,
+            trees: BatchTrees::new(page_roots),
             written: SystemTime::now(),
             is_suspect: false.into(),
         };
@@ -317,16 +330,21 @@ impl BatchStore {
         index.files.contains_key(key)
     }
 
-    /// Opens a leaf with one read of one page.
-    pub(crate) fn open_leaf(&self, key: &BatchKey, leaf: u64) -> Result<Opening, StoreError> {
-        let page = PageRoots::page_of(leaf);
+    pub(super) fn trees(&self, key: &BatchKey) -> Result<(Replica, Arc<BatchTrees>), StoreError> {
+        self.noting_damage(key, |held| Ok((held.replica, held.trees.clone())))
+    }
+
+    /// One masked page, checked against its root.
+    pub(super) fn read_page(&self, key: &BatchKey, page: u64) -> Result<Vec<u8>, StoreError> {
         if page >= key.placed.batch.pages.into() {
             return Err(StoreError::NotHeld);
         }
         self.noting_damage(key, |held| {
             let offset = held.offset + page as usize * PAGE_BYTES;
-            let page = file::read_at(&held.path, offset, PAGE_BYTES)?;
-            held.page_roots.open(leaf, &page).map_err(|_| StoreError::Rotten)
+            let bytes = file::read_at(&held.path, offset, PAGE_BYTES)?;
+            let is_sound =
+                PageRoots::of(&bytes).0.first() == held.trees.masked.0.get(page as usize);
+            is_sound.then_some(bytes).ok_or(StoreError::Rotten)
         })
     }
 
@@ -352,7 +370,7 @@ impl BatchStore {
         let (_, masked) = self.read(key)?;
         self.noting_damage(key, |held| {
             let has_header = read_header(&held.path)?.is_some();
-            if !has_header || PageRoots::of(&masked) != held.page_roots {
+            if !has_header || PageRoots::of(&masked) != held.trees.masked {
                 return Err(StoreError::Rotten);
             }
             file::sync(&held.path)?;

@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use proof::{Batch, Commitment, DataRoot, Layout, Mask};
+use proof::{Batch, Commitment, DataRoot, DataTree, Layout, Mask, MaskedTrees, Opening, PageRoots};
 use protocol::calls::node::Target;
 use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
 
@@ -102,7 +102,8 @@ impl MaskedStore {
         self.batches.size_bytes().div_ceil(self.layout.segment_bytes() as u64)
     }
 
-    /// Masks a batch with a pad that has just been checked, and keeps the result durably. `expires`
+    /// Masks a batch with a pad that has just been checked, keeps the result durably, and checks all
+    /// of it, since verifiers only sample it. `expires`
     /// is that of the signature for a new batch, and `None` for one that is being healed.
     pub(crate) fn mask(
         &self,
@@ -115,7 +116,10 @@ impl MaskedStore {
         let mut bytes = plaintext.to_vec();
         mask.apply(&pad, &mut bytes).map_err(|_| StoreError::Rotten)?;
         let put = || self.batches.put(replica, key, &bytes, expires);
-        Ok(self.store.write_beside(bytes.len(), put)?)
+        let commitment = self.store.write_beside(bytes.len(), put)?;
+        self.remove_mask(&key, &mask, &pad, &mut bytes)
+            .then_some(commitment)
+            .ok_or(StoreError::Rotten)
     }
 
     /// Keeps a newly sealed pad in place of any damaged one, and returns once it is durable.
@@ -139,10 +143,55 @@ impl MaskedStore {
     pub(crate) fn unmask(&self, key: &BatchKey) -> Result<Vec<u8>, StoreError> {
         let (replica, mut bytes) = self.batches.read(key)?;
         let (mask, pad) = self.mask_and_pad(&replica, key)?;
-        if mask.remove(&pad, &mut bytes).is_ok() && DataRoot::of(&bytes) == key.placed.batch.hash {
+        if self.remove_mask(key, &mask, &pad, &mut bytes) {
             return Ok(bytes);
         }
         self.batches.verify(key).and(Err(StoreError::Rotten))
+    }
+
+    /// Unmasks a copy in place, and says whether that gave the batch. If so, it keeps the tree.
+    fn remove_mask(&self, key: &BatchKey, mask: &Mask, pad: &[u8], bytes: &mut [u8]) -> bool {
+        let tree = mask.remove(pad, bytes).and_then(|()| DataTree::build(bytes));
+        let Some(tree) = tree.ok().filter(|tree| tree.root() == key.placed.batch.hash) else {
+            return false;
+        };
+        if let Ok((_, trees)) = self.batches.trees(key) {
+            trees.plaintext.get_or_init(|| (&tree).into());
+        }
+        true
+    }
+
+    /// Opens a leaf with one read of the copy and one of the pad.
+    pub(crate) fn open_leaf(&self, key: &BatchKey, leaf: u64) -> Result<Opening, StoreError> {
+        let page = self.batches.read_page(key, PageRoots::page_of(leaf))?;
+        self.prepare_to_open(key)?;
+        let (replica, trees) = self.batches.trees(key)?;
+        let plaintext = trees.plaintext.get().ok_or(StoreError::NotHeld)?;
+        let mask = key.pad.mask(&self.network, &self.node, replica.id, &key.placed);
+        let pad_page = key.placed.batch.first_page + PageRoots::page_of(leaf) as u32;
+        let open = |pad_page: &[u8], pad: &_| {
+            MaskedTrees { mask, copy: &trees.masked, pad, plaintext }.open(leaf, &page, pad_page)
+        };
+        let opening =
+            self.pads.with_page(PadKey { id: key.pad, seal: replica.seal }, pad_page, open)?;
+        opening.map_err(|_| StoreError::Rotten)
+    }
+
+    fn prepare_to_open(&self, key: &BatchKey) -> Result<(), StoreError> {
+        match self.batches.trees(key)?.1.plaintext.get() {
+            Some(_) => Ok(()),
+            None => self.unmask(key).map(drop),
+        }
+    }
+
+    /// Reads the batches that were found at the start, so that their first proofs need not.
+    pub(crate) fn prepare_to_open_all(&self) {
+        for (replica, segment) in self.batches.segments() {
+            for held in self.batches.in_segment(replica, segment) {
+                // Whoever looks after the segment deals with damage.
+                _ = self.prepare_to_open(&held.key);
+            }
+        }
     }
 
     fn mask_and_pad(

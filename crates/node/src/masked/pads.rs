@@ -4,10 +4,10 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
-use proof::{CHUNK_BYTES, DataRoot, DataTree, RangeDigest, RangeProof};
+use proof::{CHUNK_BYTES, DataRoot, DataTree, PAGE_BYTES, PageTree, RangeDigest, RangeProof};
 use protocol::{PadId, PadInfo};
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +40,14 @@ struct Header {
     root: DataRoot,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Pad {
     root: DataRoot,
     offset: usize,
     /// A damaged pad may still have sound pages, which can be read until it is replaced.
     is_damaged: bool,
+    /// Kept from the first use on, so that no proof waits for the whole pad to be read.
+    pages: Arc<OnceLock<PageTree>>,
 }
 
 /// A node's pads. Methods that touch the disk block.
@@ -80,7 +82,8 @@ impl PadStore {
         }
         match self.read_header(path)? {
             Some((Header { key, root }, offset)) if path == self.path(key) => {
-                lock(&self.pads).insert(key, Pad { root, offset, is_damaged: false });
+                lock(&self.pads)
+                    .insert(key, Pad { root, offset, is_damaged: false, pages: Arc::default() });
                 Ok(())
             }
             _ => self.quarantine.take(path),
@@ -114,7 +117,10 @@ impl PadStore {
         let frame = file::frame(&Header { key, root });
         file::ensure_folder(&self.folder)?;
         daemon::write_atomically(&self.path(key), &[&frame, bytes].concat())?;
-        lock(&self.pads).insert(key, Pad { root, offset: frame.len(), is_damaged: false });
+        lock(&self.pads).insert(
+            key,
+            Pad { root, offset: frame.len(), is_damaged: false, pages: Arc::default() },
+        );
         let replaced = self.quarantine.files(&format!("{}.", name(key)));
         replaced.iter().flatten().for_each(|path| file::remove(path));
         Ok(())
@@ -141,6 +147,24 @@ impl PadStore {
         })
     }
 
+    /// Calls `open` with one checked page of a pad, and the tree over all of them.
+    pub(super) fn with_page<T>(
+        &self,
+        key: PadKey,
+        page: u32,
+        open: impl FnOnce(&[u8], &PageTree) -> T,
+    ) -> Result<T, StoreError> {
+        self.noting_damage(key, |pad| {
+            if pad.pages.get().is_none() {
+                self.tree(key, pad)?;
+            }
+            let (tree, start) = (pad.pages.wait(), page as usize * PAGE_BYTES);
+            let bytes = file::read_at(&self.path(key), pad.offset + start, PAGE_BYTES)?;
+            tree.prove((start / CHUNK_BYTES) as u32, &bytes).map_err(|_| StoreError::Rotten)?;
+            Ok(open(&bytes, tree))
+        })
+    }
+
     /// A whole pad, checked against its root.
     pub(crate) fn read_whole(&self, key: PadKey) -> Result<Vec<u8>, StoreError> {
         self.noting_damage(key, |pad| {
@@ -159,11 +183,11 @@ impl PadStore {
     fn noting_damage<T>(
         &self,
         key: PadKey,
-        read: impl FnOnce(Pad) -> Result<T, StoreError>,
+        read: impl FnOnce(&Pad) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         // Whatever needs a pad that is missing is damaged too, until the pad is sealed again.
-        let pad = lock(&self.pads).get(&key).copied().ok_or(StoreError::Rotten)?;
-        let outcome = read(pad);
+        let pad = lock(&self.pads).get(&key).cloned().ok_or(StoreError::Rotten)?;
+        let outcome = read(&pad);
         if let Err(error @ (StoreError::Rotten | StoreError::Io(_))) = &outcome
             && !pad.is_damaged
         {
@@ -173,7 +197,7 @@ impl PadStore {
         outcome
     }
 
-    fn tree(&self, key: PadKey, pad: Pad) -> Result<Arc<DataTree>, StoreError> {
+    fn tree(&self, key: PadKey, pad: &Pad) -> Result<Arc<DataTree>, StoreError> {
         let cached = lock(&self.trees).iter().find(|(it, _)| *it == key).map(|it| it.1.clone());
         let tree = match cached {
             Some(tree) => tree,
@@ -183,6 +207,7 @@ impl PadStore {
                 Arc::new(tree.ok_or(StoreError::Rotten)?)
             }
         };
+        pad.pages.get_or_init(|| PageTree::from(&*tree));
         let mut trees = lock(&self.trees);
         trees.retain(|(it, _)| *it != key);
         trees.truncate(INDEXED_PAD_BYTES / key.seal.segment_bytes());

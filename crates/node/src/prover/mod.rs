@@ -65,6 +65,10 @@ impl Prover {
                 .name("prove".into())
                 .spawn(move || shared.read(thread % disks))?;
         }
+        let masked = prover.shared.masked.clone();
+        std::thread::Builder::new()
+            .name("prove".into())
+            .spawn(move || masked.prepare_to_open_all())?;
         Ok(prover)
     }
 
@@ -98,7 +102,7 @@ impl Shared {
         let Some(key) = BatchKey::of_target(target) else {
             return self.store.open_leaf(target, urgent);
         };
-        self.store.read_beside(urgent, || self.masked.batches.open_leaf(&key, target.leaf))
+        self.store.read_beside(urgent, || self.masked.open_leaf(&key, target.leaf))
     }
 
     fn read(&self, disk: usize) {

@@ -1,7 +1,7 @@
 //! Noticing that verifiers are falling behind with this node's seals. There are no clocks here.
 //!
-//! Verifiers fetch every batch and every seal over the node's uplink. A batch that does not come is
-//! only refused, but a seal that does not come is a fault. So new batches must give way to seals.
+//! Verifiers fetch every seal over the node's uplink, and one that does not come is a fault. So a
+//! node whose seals wait too long takes no new batches, which would only add more.
 
 use std::collections::HashMap;
 use std::ops::Range;

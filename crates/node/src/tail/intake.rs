@@ -1,4 +1,4 @@
-//! The node's part of a receipt: it masks a batch, syncs it and signs, and then shows it to verifiers.
+//! The node's part of a receipt: it masks a batch, syncs it, checks it and signs.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use net::Principal;
 use proof::Batch;
 use protocol::calls::node::NodeError;
 use protocol::calls::question::{Keeps, Locate};
-use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, SealSoon};
+use protocol::calls::tails::{FetchPad, MaskBatch, SealSoon};
 use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
 
 use super::TailKeeper;
@@ -251,26 +251,6 @@ impl TailKeeper {
             }
         }
         Ok(())
-    }
-
-    /// Gives a verifier a masked batch with its part of the pad. A receipt waits for this, so it has
-    /// turns of its own, and never waits for a decode.
-    pub(crate) async fn fetch_masked(
-        self: Arc<Self>,
-        verifier: PublicKey,
-        FetchMasked { replica, placed, pad }: FetchMasked,
-    ) -> Result<MaskedPages, NodeError> {
-        let key = BatchKey { replica, placed, pad };
-        self.masked.batches.note_challenge(&key);
-        net::send_as(Principal::Verifier(verifier)).map_err(|_| NodeError::Busy)?;
-        let permit = self.verifiers.of(verifier).batches.permit((), &self.queue).await?;
-        let fetch = move || {
-            let (replica, masked) = self.masked.batches.read(&key)?;
-            let pad = PadKey { id: pad, seal: replica.seal };
-            let (pad, pad_proof) = self.masked.pads.read(pad, placed.batch.chunks())?;
-            Ok(MaskedPages { masked: masked.into(), pad: pad.into(), pad_proof })
-        };
-        blocking(move || permit.run(fetch)).await
     }
 
     /// Gives a verifier a whole pad.

@@ -1,7 +1,7 @@
 //! Masking, sealing and deleting a tail, under a ledger that may be wrong.
 
 use deleting::AUDITS;
-use proof::{Batch, CHUNK_BYTES, PageRoots};
+use proof::{Batch, CHUNK_BYTES, PageRoots, Tie};
 use protocol::calls::directory::FindReplicas;
 use protocol::calls::question::{FateOf, Now, Redeemable, RedeemableBy, RosterOf};
 
@@ -58,7 +58,11 @@ impl Rig {
         let challenge = Challenge { round: RoundId(rand::random()), targets };
         let opening = self.call(&self.verifier, 0, challenge).await.openings.remove(0);
         opening
-            .map(|it| it.verify(&masked.commitment, &Layout::PAGE, pages, leaf).unwrap())
+            .map(|it| {
+                it.without_tie(pages)
+                    .verify(&masked.commitment, &Layout::PAGE, pages, leaf)
+                    .unwrap()
+            })
             .is_some()
     }
 
@@ -96,14 +100,20 @@ async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commi
     }
     for (masked @ Masked { replica, placed, pad, .. }, plaintext) in rivals {
         assert!(rig.proves_masked(&masked).await);
-        let got = rig.call(&rig.verifier, 0, FetchMasked { replica, placed, pad }).await.unwrap();
-        assert_eq!(PageRoots::of(&got.masked).commitment(), masked.commitment);
-        let root = DataRoot::of(&rig.call(&rig.verifier, 0, FetchPad(pad)).await.unwrap());
-        got.pad_proof.verify(&root, SEGMENT_BYTES, placed.batch.chunks(), &got.pad).unwrap();
-        let mut bytes = got.masked.to_vec();
         let mask = pad.mask(&rig.genesis.key, &rig.nodes[0].peer.key, replica, &placed);
-        mask.remove(&got.pad, &mut bytes).unwrap();
-        assert!(bytes == plaintext);
+        let pad_bytes = rig.call(&rig.verifier, 0, FetchPad(pad)).await.unwrap();
+        let mut bytes = plaintext.to_vec();
+        mask.apply(&pad_bytes[placed.batch.bytes()], &mut bytes).unwrap();
+        assert_eq!(PageRoots::of(&bytes).commitment(), masked.commitment);
+
+        let (tie, layout) =
+            (Tie { mask, pad_root: DataRoot::of(&pad_bytes) }, Layout::new(SEGMENT_BYTES).unwrap());
+        let targets =
+            (0..Layout::PAGE.leaves(2)).map(|it| Target::masked(replica, placed, pad, it));
+        let challenge = Challenge { round: RoundId(1), targets: targets.collect() };
+        for (leaf, opening) in (0..).zip(rig.call(&rig.verifier, 0, challenge).await.openings) {
+            tie.verify(&opening.unwrap(), &masked.commitment, &layout, leaf).unwrap();
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot};
+use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot, Tie};
 use serde::{Deserialize, Serialize};
 
 use super::call;
@@ -62,9 +62,12 @@ impl Target {
         Self { replica, segments: placed.batch.pages, leaf, masked }
     }
 
-    /// The layout under which its opening is checked, given that of the network's sealed segments.
-    pub fn layout(&self, sealed: Layout) -> Layout {
-        if self.masked.is_some() { Layout::PAGE } else { sealed }
+    /// The most that its opening takes, given the layout of the network's segments.
+    pub fn max_opening_bytes(&self, layout: &Layout) -> usize {
+        match self.masked {
+            Some(_) => Tie::MAX_OPENING_BYTES,
+            None => Opening::size_bytes(layout, self.segments),
+        }
     }
 }
 
@@ -80,7 +83,7 @@ pub struct Proof {
 call!(Challenge, "node/challenge/1" => Proof,
     LANE: Lane = Lane::Proof,
     MAX_REQUEST_BYTES: usize = MAX_TARGETS * 48,
-    MAX_REPLY_BYTES: usize = MAX_TARGETS * 1024);
+    MAX_REPLY_BYTES: usize = MAX_TARGETS * Tie::MAX_OPENING_BYTES);
 
 /// Asks a node to decode a segment and send part of it. The sector's owner, verifiers and the
 /// sector's other nodes, present or coming, may ask. Anyone else needs the owner's grant.

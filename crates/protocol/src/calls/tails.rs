@@ -1,7 +1,7 @@
 //! The calls and questions that concern pads and masked batches. See [`crate::Masked`].
 
 use bytes::Bytes;
-use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, RangeProof};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::node::{MAX_BULK_BYTES, NodeError};
@@ -64,32 +64,6 @@ pub struct SealSoon {
 }
 
 call!(SealSoon, "node/seal-soon/1" => Result<(), NodeError>);
-
-/// A verifier asks for all that it takes to check a masked batch.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct FetchMasked {
-    /// The copy.
-    pub replica: ReplicaId,
-    /// The batch.
-    pub placed: PlacedBatch,
-    /// The pad that it was masked with.
-    pub pad: PadId,
-}
-
-/// The answer to [`FetchMasked`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct MaskedPages {
-    /// The batch as it is stored.
-    pub masked: Bytes,
-    /// The same pages of the pad.
-    pub pad: Bytes,
-    /// Their path to the pad's root.
-    pub pad_proof: RangeProof,
-}
-
-call!(FetchMasked, "node/masked/1" => Result<MaskedPages, NodeError>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REPLY_BYTES: usize = 2 * MAX_BULK_BYTES);
 
 /// A verifier asks for a whole pad, to decode it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ledger::{Inspection, Ledger, Subject};
+use ledger::{Inspection, Ledger};
 use protocol::{NodeId, PublicKey, ReplicaId, Scope};
 
 /// The backlog may be millions long, so each sweep reads only this much of it.
@@ -24,8 +24,6 @@ pub struct Duty {
     pub present: bool,
     /// The segments to fetch.
     pub segments: Range<u32>,
-    /// The size of the batch to fetch, if it is for one, and otherwise 0.
-    pub batch_bytes: usize,
     /// A bit for each seat that has voted.
     pub votes: u32,
     /// How long after their deadline the check began, if it is for seals that were committed in time.
@@ -35,11 +33,6 @@ pub struct Duty {
 }
 
 impl Duty {
-    /// A receipt waits for a batch, so that is tried even on a node that seems absent.
-    pub(super) fn is_worth_trying(&self) -> bool {
-        self.present || self.scope == Scope::Batch
-    }
-
     pub(super) fn has_vote(&self, seat: usize) -> bool {
         self.votes >> seat & 1 == 1
     }
@@ -75,25 +68,10 @@ fn duty_of(ledger: &Ledger, inspection: &Inspection) -> Duty {
     let &Inspection { scope, replica, serial, node, ref segments, .. } = inspection;
     let voted = (0..ledger.committee().verifiers.len()).filter(|&seat| inspection.has_vote(seat));
     let (present, votes) = (ledger.is_present(node), voted.map(|seat| 1 << seat).sum());
-    let batch_bytes = match inspection.subject {
-        Subject::Batch { placed, .. } => placed.batch.size_bytes(),
-        _ => 0,
-    };
     let slots_past_due = if scope == Scope::Seal { ledger.slots_past_due(replica) } else { 0 };
     let segments = segments.clone();
     let requester = inspection.requester.map(|requester| requester.key);
-    Duty {
-        scope,
-        replica,
-        serial,
-        node,
-        present,
-        segments,
-        batch_bytes,
-        votes,
-        slots_past_due,
-        requester,
-    }
+    Duty { scope, replica, serial, node, present, segments, votes, slots_past_due, requester }
 }
 
 /// Goes round the backlog. A duty is overdue, and so everyone's, once it has outlasted a whole lap

@@ -1,4 +1,4 @@
-//! Fetching whole segments, pads and batches from a node, and checking them.
+//! Fetching whole segments and pads from a node, and checking them.
 
 use std::ops::Range;
 use std::sync::Weak;
@@ -8,15 +8,15 @@ use futures::{StreamExt, stream};
 use ledger::{Inspection, Subject};
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
-use protocol::calls::tails::{FetchMasked, FetchPad};
+use protocol::calls::tails::FetchPad;
 use protocol::calls::verifier::{Collect, Parcel};
-use protocol::{Call, PadId, Peer, PlacedBatch, Scope, Signed};
+use protocol::{Call, PadId, Peer, Scope, Signed};
 use tokio::sync::Semaphore;
 
 use super::Examined;
 use super::decoders::Delegation;
-use super::masked::{MaskedBatch, pad_decodes};
 use super::order::{Decode, Order, Timeouts, Undelivered, fetch};
+use super::pad::pad_decodes;
 use crate::shared::Shared;
 use crate::workers::Pool;
 
@@ -40,9 +40,6 @@ pub(super) struct Examiner<'a> {
 impl Examiner<'_> {
     pub(super) async fn examine(&self, segments: Range<u32>) -> Examined {
         let checked = match self.inspection.subject {
-            Subject::Batch { placed, pad, pad_root } => {
-                self.check_batch(placed, pad, pad_root).await
-            }
             Subject::Pad { pad, root } => self.check_pad(pad, root).await,
             _ if Scope::READS.contains(&self.inspection.scope) => {
                 let held = segments.filter(|&it| !self.inspection.placeholders.contains(it));
@@ -52,7 +49,7 @@ impl Examiner<'_> {
                 let roots = Roots { data: data.clone(), sealed: sealed.clone() };
                 return self.decode_and_read_tail(&roots, segments).await;
             }
-            Subject::Sealed => match self.roots().await {
+            Subject::Sealed | Subject::Retired => match self.roots().await {
                 Ok(roots) => return self.decode(&roots, segments).await,
                 Err(why) => Err(why),
             },
@@ -62,25 +59,6 @@ impl Examiner<'_> {
             Ok(false) => Examined::Forged,
             Err(why) => self.stuck(segments.start, &why),
         }
-    }
-
-    async fn check_batch(
-        &self,
-        placed: PlacedBatch,
-        pad: PadId,
-        pad_root: DataRoot,
-    ) -> Result<bool, Undelivered> {
-        let &Inspection { replica, seal, commitment, .. } = self.inspection;
-        let expected = MaskedBatch {
-            batch: placed.batch,
-            mask: pad.mask(&self.shared.network.genesis().key, &self.node.key, replica, &placed),
-            commitment,
-            pad_root,
-            segment_bytes: seal.segment_bytes(),
-        };
-        let call = FetchMasked { replica, placed, pad };
-        let pages = self.ask_for(2 * placed.batch.size_bytes(), &call).await?;
-        self.workers.run(move || expected.unmasks(pages)).await
     }
 
     async fn check_pad(&self, pad: PadId, root: DataRoot) -> Result<bool, Undelivered> {
@@ -214,14 +192,7 @@ impl Examiner<'_> {
         &self,
         call: &impl Call<Reply = Result<T, NodeError>>,
     ) -> Result<T, Undelivered> {
-        self.ask_for(self.inspection.seal.segment_bytes(), call).await
-    }
-
-    async fn ask_for<T>(
-        &self,
-        most_bytes: usize,
-        call: &impl Call<Reply = Result<T, NodeError>>,
-    ) -> Result<T, Undelivered> {
+        let most_bytes = self.inspection.seal.segment_bytes();
         let _open = self.open_calls.upgrade();
         fetch(self.shared.network.client(), &self.node, most_bytes, call, self.timeouts).await
     }

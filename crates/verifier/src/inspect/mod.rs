@@ -4,9 +4,9 @@ mod decoder;
 mod decoders;
 mod docket;
 mod examine;
-mod masked;
 mod order;
 mod pace;
+mod pad;
 mod policy;
 mod schedule;
 
@@ -128,11 +128,10 @@ async fn examine(
         Scope::Repair => (&shared.workers.decoding, "inspect_repair"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
         Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
-        Scope::Batch => (&shared.workers.unmasking, "inspect_batch"),
         Scope::Seal => (&shared.workers.decoding, "inspect_seal"),
         Scope::Pad => (&shared.workers.decoding, "inspect_pad"),
         Scope::Recheck => (&shared.workers.decoding, "inspect_recheck"),
-        Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
+        Scope::Backlog | Scope::Retired => (&shared.workers.backlog, "inspect_backlog"),
     };
     let quarter = ledger.profile().window() / 4;
     let silence = quarter.clamp(SILENCES[0], SILENCES[1]);

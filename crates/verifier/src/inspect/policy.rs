@@ -9,8 +9,6 @@ use crate::rounds::time_to_notice_isolation;
 const SEGMENTS_PER_HEAD_START: usize = 3;
 /// However short the deadline is, a distant node needs a few round trips for a segment.
 const LEAST_SLOW: Duration = Duration::from_secs(2);
-/// In bytes of a batch a second. As many bytes of its pad come with them.
-const SLOW_BATCH_RATE: f64 = 6e6;
 
 pub(super) struct Policy {
     /// Inspections that open together start at points spread over this long.
@@ -31,8 +29,6 @@ impl Policy {
         let window = profile.window();
         let (spread, head_start, patience, at_once, per_node) = match scope {
             Scope::Repair => (Duration::ZERO, profile.deadline(), window / 2, 48, 4),
-            // A batch is one round trip and almost no work, so the other verifiers step in soon.
-            Scope::Batch => (Duration::ZERO, profile.deadline() / 8, window / 2, 128, 8),
             Scope::Seal => (Duration::ZERO, profile.deadline(), window / 2, 24, 2),
             Scope::Pad => (Duration::ZERO, profile.deadline(), window / 2, 16, 4),
             Scope::Service => (window / 4, window / 8, window / 2, 16, 1),
@@ -40,13 +36,13 @@ impl Policy {
                 (Duration::ZERO, profile.deadline(), window / 2, 16, 1)
             }
             // Failing this costs the replica and its collateral. Its scan decides whose turn it is.
-            Scope::Backlog => (Duration::ZERO, Duration::ZERO, 3 * window, 8, 1),
+            Scope::Backlog | Scope::Retired => (Duration::ZERO, Duration::ZERO, 3 * window, 8, 1),
         };
         // However short the window, we must learn that we are cut off before we blame a node.
         let patience = patience.max(2 * time_to_notice_isolation(profile));
         // A commit stops the seal's clock, so only this bounds how long a segment stays masked.
         let longest_wait = (scope == Scope::Seal).then_some(2 * patience);
-        let holds_up_uploads = matches!(scope, Scope::Batch | Scope::Seal | Scope::Pad);
+        let holds_up_uploads = matches!(scope, Scope::Seal | Scope::Pad);
         let slow_after = holds_up_uploads.then(|| profile.deadline().max(LEAST_SLOW));
         Self { spread, head_start, patience, longest_wait, slow_after, at_once, per_node }
     }
@@ -72,11 +68,6 @@ impl Policy {
         const STRIDE: u32 = 631;
         self.spread * ((serial % u64::from(POINTS)) as u32 * STRIDE % POINTS) / POINTS
     }
-}
-
-/// What a batch's size adds to the head start. Without it every verifier would fetch every long batch.
-pub(super) fn transfer_time(batch_bytes: usize) -> Duration {
-    Duration::from_secs_f64(batch_bytes as f64 / SLOW_BATCH_RATE)
 }
 
 fn parts(segments: usize) -> u32 {

@@ -12,11 +12,11 @@ use protocol::{Committee, Finding, NodeId, Profile, PublicKey, ReplicaId, Scope,
 
 use super::docket::{BacklogScan, Docket, Duty};
 use super::pace::BacklogPace;
-use super::policy::{Policy, transfer_time};
+use super::policy::Policy;
 use crate::resubmit::RESUBMIT_AFTER;
 use crate::rounds::Health;
 
-/// How often inspections that no receipt waits for are looked at.
+/// How often inspections are looked at.
 pub(super) const SWEEP_PAUSE: Duration = Duration::from_millis(100);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
@@ -27,12 +27,6 @@ const STEP_IN_PARTS: usize = 4;
 const BACKLOG_CASES: usize = 256;
 /// Of demands, and of rechecks. Each is 168 MB/s on `production`.
 const READS_PER_SWEEP: usize = 1;
-/// A check holds a batch and as much of its pad in memory, for as long as the node likes to withhold
-/// the last byte. So none of a large batch begins while this much is in hand, in all or from its node.
-const LARGE_BATCHES_BYTES: usize = 512 << 20;
-const LARGE_BATCHES_BYTES_PER_NODE: usize = 64 << 20;
-/// Batches up to this size are bounded by their number alone, and never wait for large ones.
-const SMALL_BATCH_BYTES: usize = 1 << 20;
 
 /// Something for the caller to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -175,7 +169,7 @@ impl Schedule {
     pub fn poll_tasks(&mut self, now: Instant, docket: &impl Docket, health: &Health) -> Vec<Task> {
         let level = health.is_level(now);
         self.troubled = health.troubled || !level;
-        let mut scopes = vec![Scope::Batch];
+        let mut scopes = Vec::new();
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
@@ -247,7 +241,7 @@ impl Schedule {
     fn refresh(&mut self, now: Instant, scope: Scope, docket: &impl Docket, down: &[usize]) {
         let seat = self.seat;
         let needs_us = |duty: &Duty| !duty.has_vote(seat);
-        let is_open = |duty: &Duty| needs_us(duty) && duty.is_worth_trying();
+        let is_open = |duty: &Duty| needs_us(duty) && duty.present;
         self.cases.retain(|&serial, case| {
             let latest = || docket.duty(scope, case.duty.replica).filter(|it| it.serial == serial);
             case.duty.scope != scope || latest().filter(needs_us).map(|it| case.duty = it).is_some()
@@ -313,28 +307,18 @@ impl Schedule {
     /// waiting, we break off theirs beyond half of it, newest first. A seal's check is left alone,
     /// since it would lose several segments' work and has a limit on its wait.
     fn make_room(&mut self, now: Instant, scope: Scope) {
-        if !matches!(scope, Scope::Batch | Scope::Pad) || self.slow.is_empty() {
+        if scope != Scope::Pad || self.slow.is_empty() {
             return;
         }
         let at_once = Policy::of(scope, &self.profile).at_once;
         let running = || self.cases_of(scope).filter(|case| case.running);
         let waiting = || self.cases_of(scope).filter(|it| it.is_ready(now) && !self.is_suspect(it));
-        let lacks_places = running().count() >= at_once && waiting().next().is_some();
-        let running_bytes: usize = running().map(|case| case.duty.batch_bytes).sum();
-        let lacks_bytes = running_bytes >= LARGE_BATCHES_BYTES && waiting().any(Case::is_large);
-        let mut broken_off = Vec::new();
-        let mut kept = 0;
-        let mut kept_bytes = 0;
-        for case in running().filter(|case| self.is_suspect(case)) {
-            let is_beyond_half = (lacks_places && kept >= at_once / 2)
-                || (lacks_bytes && case.is_large() && kept_bytes >= LARGE_BATCHES_BYTES / 2);
-            if is_beyond_half && self.awaiting.contains(&case.duty.serial) {
-                broken_off.push(case.duty.serial);
-            } else {
-                kept += 1;
-                kept_bytes += case.duty.batch_bytes;
-            }
+        if running().count() < at_once || waiting().next().is_none() {
+            return;
         }
+        let beyond_half = running().filter(|case| self.is_suspect(case)).skip(at_once / 2);
+        let serials = beyond_half.map(|case| case.duty.serial);
+        let broken_off: Vec<_> = serials.filter(|it| self.awaiting.contains(it)).collect();
         for serial in broken_off {
             // The caller must first see that it is no longer wanted.
             let later = now + FIRST_RETRY_PAUSE;
@@ -364,7 +348,7 @@ impl Schedule {
             // Requesters take turns, so that one with many demands does not hold up the others.
             ready.sort_by_key(|case| case.duty.requester.and_then(|key| self.served_at.get(&key)));
         }
-        if matches!(scope, Scope::Batch | Scope::Pad) {
+        if scope == Scope::Pad {
             ready = in_turns_by_node(&running, ready);
         }
         let is_ours = |case: &Case| self.is_ours(&case.duty, down);
@@ -379,17 +363,8 @@ impl Schedule {
             let on_node = running.iter().filter(|other| other.duty.node == case.duty.node).count();
             let retries = running.iter().filter(|other| other.is_retry()).count();
             let suspects = running.iter().filter(|other| is_suspect(other)).count();
-            let bytes_of = |is_counted: &dyn Fn(&Case) -> bool| -> usize {
-                running.iter().filter(|it| is_counted(it)).map(|it| it.duty.batch_bytes).sum()
-            };
-            let fits_in_memory = !case.is_large()
-                || bytes_of(&|_| true) < LARGE_BATCHES_BYTES
-                    && bytes_of(&|it| it.duty.node == case.duty.node)
-                        < LARGE_BATCHES_BYTES_PER_NODE
-                    && (!is_suspect(case) || bytes_of(&is_suspect) < LARGE_BATCHES_BYTES / 2);
             let of_requester = running.iter().filter(|it| it.duty.requester == case.duty.requester);
-            if fits_in_memory
-                && (case.duty.requester.is_none() || of_requester.count() < policy.at_once / 2)
+            if (case.duty.requester.is_none() || of_requester.count() < policy.at_once / 2)
                 && on_node < policy.per_node
                 && (is_ours(case)
                     || running.iter().filter(|it| !is_ours(it)).count() < step_in_turns)
@@ -436,9 +411,7 @@ impl Case {
         Self {
             left: duty.segments.clone(),
             opened_at: now,
-            step_in_at: next_at
-                + policy.head_start(duty.segments.len())
-                + transfer_time(duty.batch_bytes),
+            step_in_at: next_at + policy.head_start(duty.segments.len()),
             duty,
             next_at,
             running: false,
@@ -456,14 +429,7 @@ impl Case {
     }
 
     fn is_ready(&self, now: Instant) -> bool {
-        !self.running
-            && self.finding.is_none()
-            && self.next_at <= now
-            && self.duty.is_worth_trying()
-    }
-
-    fn is_large(&self) -> bool {
-        self.duty.batch_bytes > SMALL_BATCH_BYTES
+        !self.running && self.finding.is_none() && self.next_at <= now && self.duty.present
     }
 
     fn is_retry(&self) -> bool {

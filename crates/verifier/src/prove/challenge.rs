@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use ledger::{Answers, Summons};
 use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
-use protocol::calls::node::{Challenge, Proof};
+use protocol::calls::node::{Challenge, Proof, Target};
 use protocol::calls::report::{GetStatus, NodeStatus};
 use protocol::{Lane, NodeId, Peer, RoundId};
 use tokio::time::sleep;
@@ -139,8 +139,7 @@ impl Listener {
 /// The longest that a proof can be. Thousands of nodes that sent more could fill our memory.
 fn proof_bytes(layout: &Layout, challenge: &Challenge) -> usize {
     const FRAMING_BYTES: usize = 16;
-    let openings =
-        challenge.targets.iter().map(|it| Opening::size_bytes(&it.layout(*layout), it.segments));
+    let openings = challenge.targets.iter().map(|it| it.max_opening_bytes(layout));
     FRAMING_BYTES + openings.map(|bytes| FRAMING_BYTES + bytes).sum::<usize>()
 }
 
@@ -160,22 +159,22 @@ pub fn check_proof(layout: &Layout, summons: &Summons, proof: &Proof) -> Option<
         return None;
     }
     let mut is_good = vec![false; targets.len()];
-    for layout_of_kind in [*layout, Layout::PAGE] {
-        let claim = |place: usize| {
-            let target = Some(&targets[place]).filter(|it| it.layout(*layout) == layout_of_kind)?;
-            let claim = Claim {
-                opening: proof.openings[place].as_ref()?,
-                commitment: &summons.commitments[place],
-                segments: target.segments,
-                leaf: target.leaf,
-            };
-            Some((place, claim))
-        };
-        let (places, claims): (Vec<_>, Vec<_>) = (0..targets.len()).filter_map(claim).unzip();
-        for (place, result) in places.into_iter().zip(Opening::verify_all(&layout_of_kind, &claims))
-        {
-            is_good[place] = result.is_ok();
+    let (mut places, mut sealed) = (Vec::new(), Vec::new());
+    for (place, &Target { segments, leaf, masked, .. }) in targets.iter().enumerate() {
+        let Some(opening) = &proof.openings[place] else { continue };
+        let commitment = &summons.commitments[place];
+        if let Some(tie) = summons.ties.get(&place) {
+            is_good[place] = tie.verify(opening, commitment, layout, leaf).is_ok();
+        } else if masked.is_some() {
+            let path = opening.without_tie(segments);
+            is_good[place] = path.verify(commitment, &Layout::PAGE, segments, leaf).is_ok();
+        } else {
+            places.push(place);
+            sealed.push(Claim { opening, commitment, segments, leaf });
         }
+    }
+    for (place, result) in places.into_iter().zip(Opening::verify_all(layout, &sealed)) {
+        is_good[place] = result.is_ok();
     }
     Some((0..).zip(is_good).filter(|(_, is_good)| !is_good).map(|(place, _)| place).collect())
 }

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use client::Network;
 use daemon::lock;
 use net::{Limits, Router};
-use proof::{Batch, DataRoot, DataTree, Layout, PAGE_BYTES, PageRoots, SealedRoot};
+use proof::{Batch, DataRoot, DataTree, Layout, PageRoots, SealedRoot};
 use protocol::calls::node::{
     Challenge, Chunks, FetchSealed, ListRoots, NodeError, Proof, Read, Roots, Target,
 };
 use protocol::calls::question::Now;
-use protocol::calls::tails::{FetchMasked, FetchPad, MaskedPages, TailsOf};
+use protocol::calls::tails::{FetchPad, TailsOf};
 use protocol::{
     Action, Consent, Credits, Masked, NodeOffer, PadId, PadState, PlacedBatch, ReplicaId,
     SealCommit, SecretKey, Signed,
@@ -140,12 +140,6 @@ impl Node {
         Router::new(self.clone())
             .route(|node: Arc<Self>, _, challenge: Challenge| async move { node.prove(&challenge) })
             .route(|node: Arc<Self>, _, _: FetchPad| async move { Ok(node.pad.clone()) })
-            .route(|node: Arc<Self>, _, _: FetchMasked| async move {
-                let tree = DataTree::build(&node.pad).unwrap();
-                let pad_proof = tree.prove(placed().batch.chunks()).unwrap();
-                let masked = node.masked.wait().1.clone();
-                Ok(MaskedPages { masked, pad: node.pad.clone(), pad_proof })
-            })
             .route(|node: Arc<Self>, _, _: ListRoots| async move {
                 Ok(Roots { data: vec![DataRoot::of(PLAIN)], sealed: vec![node.sealed.wait().root] })
             })
@@ -164,9 +158,9 @@ impl Node {
         let open = |target: &Target| {
             let leaf = target.leaf ^ u64::from(self.is(Conduct::OpensAnotherLeaf));
             if target.masked.is_some() {
-                let (_, masked) = self.masked.get()?;
-                let page = masked.chunks(PAGE_BYTES).nth(PageRoots::page_of(leaf) as usize)?;
-                return PageRoots::of(masked).open(leaf, page).ok();
+                let ((replica, masked), me) = (self.masked.get()?, self.network.key().public());
+                let mask = PAD.mask(&self.network.genesis().key, &me, *replica, &placed());
+                return mask.open(leaf, masked, &self.pad, PLAIN).ok();
             }
             let sealed = self.sealed.get()?;
             layout().open(leaf, &sealed.stored[layout().locate(leaf).1], &[sealed.root]).ok()

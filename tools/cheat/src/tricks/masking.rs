@@ -8,7 +8,7 @@ use std::time::Instant;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select_ok;
-use proof::{CHUNK_BYTES, PAGE_BYTES};
+use proof::CHUNK_BYTES;
 use protocol::calls::node::{Challenge, FetchSealed, NodeError, Proof, Read};
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::BatchesOf;
@@ -75,12 +75,13 @@ impl Trick for Sponger {
     }
 }
 
-/// Its commitment is to the wrong page, so it can open any leaf.
+/// Its commitment is to the false pages, so every path to it is right.
 pub(super) struct Smudger;
 
 impl Trick for Smudger {
     fn falsify_masked(&self, masked: &mut [u8]) {
-        masked[masked.len() - PAGE_BYTES] ^= 1;
+        let quarter = masked.len() / 4;
+        masked[..quarter].fill(0);
     }
 }
 

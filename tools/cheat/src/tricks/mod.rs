@@ -65,7 +65,7 @@ pub trait Trick: Send + Sync {
         rogue.node.clone().fetch_sealed(by, call).await
     }
 
-    /// Whether it lets verifiers fetch its masked batches.
+    /// Whether it answers challenges of its masked batches.
     fn shows_masked(&self) -> bool {
         true
     }
@@ -186,7 +186,7 @@ pub enum Kind {
     Staller,
     /// Says that it has kept a batch, and has not.
     Shirker,
-    /// Signs for a batch, and never lets a verifier have it.
+    /// Signs for a batch, and never opens it.
     Hider,
     /// Makes its repairs in full, and never lets a verifier have the sample.
     SampleHider,
@@ -195,7 +195,7 @@ pub enum Kind {
     Dropper,
     /// Drops the masked pages once a batch is saved, and asks its peers for the batch.
     Sponger,
-    /// Keeps one wrong page in each masked batch.
+    /// Commits to zeros in place of a quarter of each masked batch, and seals the true bytes.
     Smudger,
     /// Makes pads with one false label.
     FalsePad,

@@ -161,7 +161,7 @@ impl Plot {
 
     fn misjudge_inspections(&mut self) {
         let (ledger, friends) = (self.ledger.clone(), self.friends());
-        let decodes = [Scope::Batch, Scope::Seal, Scope::Pad, Scope::Repair, Scope::Backlog];
+        let decodes = [Scope::Seal, Scope::Pad, Scope::Repair, Scope::Backlog];
         let scopes = decodes.into_iter().chain(Scope::READS);
         for asked in scopes.flat_map(|scope| ledger.inspections(scope, ReplicaId::FIRST)) {
             if self.inspected.insert(asked.serial) {

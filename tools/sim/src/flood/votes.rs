@@ -52,7 +52,7 @@ impl Votes {
     pub(super) fn on_checks(&self, ledger: &Ledger, is_signed: bool) -> Work {
         let rounds = ledger.rounds().filter(|round| !round.is_slot());
         let reports = rounds.flat_map(|round| self.reports(round, &[], is_signed));
-        let scopes = [Scope::Repair, Scope::Batch, Scope::Seal, Scope::Service];
+        let scopes = [Scope::Repair, Scope::Seal, Scope::Service];
         let asked = scopes.map(|it| ledger.inspections(it, ReplicaId::FIRST));
         let findings = asked.into_iter().flatten().flat_map(|asked| {
             let (scope, replica, serial) = (asked.scope, asked.replica, asked.serial);
@@ -89,9 +89,6 @@ impl Votes {
             match action {
                 Action::CommitRepair { .. } => totals.repairs += 1.0,
                 Action::Vote(Vote::Report { .. }) => totals.rounds += each,
-                Action::Vote(Vote::Inspected { scope: Scope::Batch, .. }) => {
-                    totals.inspected_segments += 2.0 * each;
-                }
                 Action::Vote(Vote::Inspected { .. }) => totals.inspected_segments += each,
                 _ => {}
             }

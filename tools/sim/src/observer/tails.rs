@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use archive::planner::Verdict;
-use ledger::{Answers, Ledger, Subject, Summons};
+use ledger::{Answers, Ledger, Summons};
 use proof::SectorRoot;
 use protocol::calls::question::{Fate, FateOf, Time};
 use protocol::calls::report::GetStatus;
@@ -66,20 +66,16 @@ impl Tails {
     }
 
     pub(super) fn examined(&mut self, ledger: &Ledger, duty: &Duty, found: Examined) {
-        let is_a_check = matches!(duty.scope, Scope::Batch | Scope::Seal | Scope::Repair);
+        let is_a_check = matches!(duty.scope, Scope::Seal | Scope::Repair);
         let asked = ledger.inspection(duty.scope, duty.replica);
         if let Some(asked) = asked.filter(|_| is_a_check && found == Examined::Sound) {
-            let bytes = match asked.subject {
-                Subject::Batch { placed, .. } => Bytes::Masked(placed),
-                _ => Bytes::Sealed(asked.sector_segments),
-            };
-            self.checked.insert((duty.replica, bytes));
+            self.checked.insert((duty.replica, Bytes::Sealed(asked.sector_segments)));
         }
     }
 
     fn require_checked(&self, replica: ReplicaId, bytes: Bytes, outcome: &mut Outcome) {
-        let is_vouched =
-            [&self.proved, &self.checked].iter().all(|it| it.contains(&(replica, bytes)));
+        let is_vouched = self.proved.contains(&(replica, bytes))
+            && (matches!(bytes, Bytes::Masked(_)) || self.checked.contains(&(replica, bytes)));
         let how = || format!("{bytes:?} of {replica} was accepted unchecked");
         outcome.require(is_vouched, Promise::NeverHalfAccepted, how);
     }

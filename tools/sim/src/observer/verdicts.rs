@@ -175,7 +175,7 @@ impl Verdicts {
             return;
         }
         match duty.scope {
-            Scope::Repair | Scope::Batch | Scope::Pad => {}
+            Scope::Repair | Scope::Retired | Scope::Pad => {}
             Scope::Seal => {
                 let check = Check::Decode { serial: duty.serial };
                 self.lateness.fell_short(seat, duty.replica, check, &self.latest);

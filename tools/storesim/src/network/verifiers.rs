@@ -20,9 +20,9 @@ use super::{Pool, Reply, Request};
 use crate::{Millis, host};
 
 pub(super) const SEATS: usize = 4;
-const SCOPES: [Scope; 8] = {
+const SCOPES: [Scope; 7] = {
     use Scope::*;
-    [Repair, Service, Backlog, Demand, Recheck, Batch, Seal, Pad]
+    [Repair, Service, Backlog, Demand, Recheck, Seal, Pad]
 };
 
 pub(super) struct Verifiers {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use daemon::lock;
 use proof::{LEAF_BYTES, Opening};
 use protocol::calls::node::{Challenge, FetchSealed, ListRoots, Proof, Read, Target};
-use protocol::calls::tails::{FetchMasked, MaskBatch};
+use protocol::calls::tails::MaskBatch;
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
 
@@ -46,7 +46,6 @@ pub(super) fn router(swarm: Arc<Swarm>, index: u32, tail: Arc<Tail>) -> net::Rou
     net::Router::new(Arc::new(node))
         .route(async |node: Arc<Node>, caller, challenge| node.prove(caller, challenge).await)
         .route(async |node: Arc<Node>, _, call: MaskBatch| node.tail.mask(call).await)
-        .route(async |node: Arc<Node>, _, call: FetchMasked| node.tail.fetch_masked(call))
         .route(async |node: Arc<Node>, _, call: FetchSealed| node.tail.fetch_sealed(call).await)
         .route(async |node: Arc<Node>, _, call: ListRoots| {
             match call.replica == node.tail.replica {

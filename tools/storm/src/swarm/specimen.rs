@@ -6,7 +6,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use proof::{CHUNK_BYTES, Commitment, DataTree, Layout, Opening, SectorRoot};
+use proof::{CHUNK_BYTES, Commitment, DataTree, Layout, Opening, PageTree, SectorRoot};
 use protocol::Profile;
 use protocol::calls::node::{Chunks, Roots};
 
@@ -14,6 +14,7 @@ pub(crate) struct Specimen {
     pub(crate) layout: Layout,
     /// Over one segment of the noise.
     pub(crate) tree: DataTree,
+    pub(super) pages: PageTree,
     pub(super) roots: Roots,
     /// A whole segment, as it is read.
     pub(super) read: Chunks,
@@ -38,7 +39,14 @@ impl Specimen {
         let roots =
             Roots { data: vec![tree.root(); segments], sealed: vec![sealed_root; segments] };
         let proof = tree.prove(0..(noise.len() / CHUNK_BYTES) as u32)?;
-        Ok(Self { layout, tree, roots, read: Chunks { bytes: noise.into(), proof }, stored })
+        Ok(Self {
+            layout,
+            pages: (&tree).into(),
+            tree,
+            roots,
+            read: Chunks { bytes: noise.into(), proof },
+            stored,
+        })
     }
 
     pub(crate) fn sector_roots(&self) -> (SectorRoot, Commitment) {

@@ -1,5 +1,5 @@
 //! A synthetic node's one real replica. Its batches are really masked and its segments really
-//! sealed, since verifiers check every byte of both. Nothing is synced.
+//! sealed, since verifiers check both. Nothing is synced.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
@@ -12,13 +12,12 @@ use bytes::Bytes;
 use client::Network;
 use daemon::{Priority, blocking, lock};
 use proof::{
-    Batch, CHUNK_BYTES, DataRoot, DataTree, Mask, Opening, PAGE_BYTES, PageRoots, SealedRoot,
+    Batch, CHUNK_BYTES, DataRoot, DataTree, Mask, MaskedTrees, Opening, PAGE_BYTES, PageRoots,
+    PageTree, SealedRoot,
 };
 use protocol::calls::node::{Chunks, FetchSealed, NodeError, Roots, Target};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{
-    BatchesOf, FetchMasked, MaskBatch, MaskedPages, SegmentBatches, Tails,
-};
+use protocol::calls::tails::{BatchesOf, MaskBatch, SegmentBatches, Tails};
 use protocol::{
     Action, Masked, PadId, PlacedBatch, REPLICAS, ReplicaId, RoundId, SealCommit, Signed, Stage,
     TailSegment,
@@ -40,7 +39,7 @@ pub(super) struct Tail {
 
 #[derive(Default)]
 struct Held {
-    batches: HashMap<PlacedBatch, (Bytes, PageRoots)>,
+    batches: HashMap<PlacedBatch, (Bytes, PageRoots, PageTree)>,
     sealed: BTreeMap<u32, (DataRoot, SealedRoot)>,
     /// The latest slot that drew a masked page.
     drawn_in: RoundId,
@@ -61,6 +60,7 @@ impl Tail {
         let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
         let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
         let placed = PlacedBatch { segment: call.segment, batch };
+        let tree = DataTree::build(&call.bytes).map_err(|_| NodeError::Invalid)?;
         let mut bytes = Vec::from(call.bytes);
         let masking = self.mask_of(&placed).apply(&self.pad_pages(&batch), &mut bytes);
         masking.map_err(|_| NodeError::Invalid)?;
@@ -72,7 +72,7 @@ impl Tail {
             commitment: roots.commitment(),
             expires: now.tick.after(Masked::MAX_LIFE_TICKS),
         };
-        lock(&self.held).batches.insert(placed, (bytes.into(), roots));
+        lock(&self.held).batches.insert(placed, (bytes.into(), roots, (&tree).into()));
         tokio::spawn(self.clone().learn_outcome(placed));
         Ok(Signed::new(masked, &self.network.genesis().key, self.network.key()))
     }
@@ -104,23 +104,20 @@ impl Tail {
         self.swarm.specimen.read.bytes.slice(batch.bytes())
     }
 
-    fn masked(&self, placed: &PlacedBatch) -> Option<(Bytes, PageRoots)> {
+    fn masked(&self, placed: &PlacedBatch) -> Option<(Bytes, PageRoots, PageTree)> {
         lock(&self.held).batches.get(placed).cloned()
-    }
-
-    pub(super) fn fetch_masked(&self, call: FetchMasked) -> Result<MaskedPages, NodeError> {
-        let batch = call.placed.batch;
-        let (masked, _) = self.masked(&call.placed).ok_or(NodeError::NotFound)?;
-        let pad_proof =
-            self.swarm.specimen.tree.prove(batch.chunks()).map_err(|_| NodeError::Invalid)?;
-        Ok(MaskedPages { masked, pad: self.pad_pages(&batch), pad_proof })
     }
 
     pub(super) async fn open(&self, target: Target) -> Option<Opening> {
         if let Some(masked) = target.masked {
-            let (bytes, roots) = self.masked(&masked.placed)?;
-            let page = bytes.chunks(PAGE_BYTES).nth(PageRoots::page_of(target.leaf) as usize)?;
-            return roots.open(target.leaf, page).ok();
+            let (bytes, copy, plaintext) = &self.masked(&masked.placed)?;
+            let (mask, pad) = (self.mask_of(&masked.placed), &self.swarm.specimen.pages);
+            let pad_pages = self.pad_pages(&masked.placed.batch);
+            let mut pages = bytes.chunks(PAGE_BYTES).zip(pad_pages.chunks(PAGE_BYTES));
+            let (page, pad_page) = pages.nth(PageRoots::page_of(target.leaf) as usize)?;
+            return MaskedTrees { mask, copy, pad, plaintext }
+                .open(target.leaf, page, pad_page)
+                .ok();
         }
         let layout = self.swarm.specimen.layout;
         let roots = self.roots(target.segments).ok()?.sealed;

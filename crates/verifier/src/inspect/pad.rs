@@ -1,0 +1,59 @@
+//! Checking a pad.
+//!
+//! As with a sealed segment, only bytes under a root that the node committed to can be a forgery.
+//! Anything else may be a bad disk or link, and counts as not delivered.
+
+use bytes::Bytes;
+use proof::DataRoot;
+
+use super::order::Undelivered;
+
+/// Whether a pad is the seal of zeros under its key.
+pub(super) fn pad_decodes(
+    seal: &seal::Params,
+    key: &seal::Key,
+    root: DataRoot,
+    pad: Bytes,
+) -> Result<bool, Undelivered> {
+    if DataRoot::of(&pad) != root {
+        return Err(Undelivered::Uncommitted);
+    }
+    let mut pad = Vec::from(pad);
+    Ok(seal::unseal(seal, key, &mut pad).is_ok() && pad.iter().all(|&byte| byte == 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use proof::PAGE_BYTES;
+
+    use super::*;
+
+    const SEGMENT_BYTES: usize = 8 * PAGE_BYTES;
+
+    fn params() -> seal::Params {
+        seal::Params::new(SEGMENT_BYTES, 2).unwrap()
+    }
+
+    fn pad(name: &[u8], plain: [u8; SEGMENT_BYTES]) -> Vec<u8> {
+        let mut pad = plain.to_vec();
+        seal::seal(&params(), &seal::Key::for_pad(&params(), name), &mut pad).unwrap();
+        pad
+    }
+
+    #[test]
+    fn a_pad_must_be_zeros_sealed_under_its_own_key() {
+        let key = seal::Key::for_pad(&params(), b"mine");
+        let check =
+            |pad: Vec<u8>| pad_decodes(&params(), &key, DataRoot::of(&pad), pad.into()).ok();
+        let honest = pad(b"mine", [0; _]);
+        assert_eq!(check(honest.clone()), Some(true));
+        assert_eq!(check(pad(b"another's", [0; _])), Some(false));
+        assert_eq!(check(pad(b"mine", [1; _])), Some(false));
+        let mut one_false_label = honest.clone();
+        one_false_label[5000] ^= 1;
+        assert_eq!(check(one_false_label.clone()), Some(false));
+        assert!(
+            pad_decodes(&params(), &key, DataRoot::of(&honest), one_false_label.into()).is_err()
+        );
+    }
+}
