@@ -243,7 +243,33 @@ async fn a_disk_that_goes_back_to_before_a_receipt_or_a_seal_is_refilled() {
 #[tokio::test]
 async fn rotten_pads_are_sealed_again_and_nothing_is_masked_with_them_meanwhile() {
     let rig = start(3, 40).await;
-    let mut files = vec![save(&rig, "masked before", 9000).await];
+    let files = vec![save(&rig, "sealed before", 9000).await];
+    wait_until_sealed_three_times(&rig, &files).await;
+    // Stopped, so that it has no pad lent while they rot.
+    let gateway = &rig.gateways()[0];
+    gateway.stop().await;
+    let tails = TailsOf { node: rig.nodes()[0].id, known: None };
+    let has_no_tail =
+        async || rig.network().ask(&tails, PATIENCE).await.unwrap().segments.is_empty();
+    wait_for("every pad to be free", has_no_tail).await;
+    outlast_rotten_pads(&rig, files, gateway.restart()).await;
+    assert_nobody_faulted_but(&rig, &[]).await;
+}
+
+/// An opening shows part of the pad, so a slot may draw this one before it is mended.
+#[tokio::test]
+async fn a_rotten_pad_that_masks_a_batch_is_sealed_again_and_costs_at_most_its_openings() {
+    let rig = start(3, 40).await;
+    outlast_rotten_pads(&rig, vec![save(&rig, "masked before", 9000).await], async {}).await;
+    let node = &rig.nodes()[0];
+    assert_nobody_faulted_but(&rig, &[node]).await;
+    for in_a_window in faults(&rig, node).await {
+        assert_eq!(Faults { unopened: 0, ..in_a_window }, Faults::default());
+    }
+}
+
+/// Rots all of the first node's pads, awaits `then`, and saves one more file.
+async fn outlast_rotten_pads(rig: &Rig, mut files: Vec<File>, then: impl Future) {
     let node = &rig.nodes()[0];
     let mut pads = files_in(node, "pads-1");
     // A pad that is still being written has a temporary name, which will not last.
@@ -251,11 +277,11 @@ async fn rotten_pads_are_sealed_again_and_nothing_is_masked_with_them_meanwhile(
     let read_all = || Vec::from_iter(pads.iter().map(|pad| fs::read(pad).ok()));
     let sound = read_all();
     rot(pads.clone());
-    assert!(files[0].copies(&owner(&rig)).await >= 2);
-    files.push(wait_for_some("an upload", async || try_save(&rig, "after", 200_000).await).await);
+    then.await;
+    assert!(files[0].copies(&owner(rig)).await >= 2);
+    files.push(wait_for_some("an upload", async || try_save(rig, "after", 200_000).await).await);
     wait_for("the pads to be mended", async || read_all() == sound).await;
-    wait_until_sealed_three_times(&rig, &files).await;
-    assert_nobody_faulted_but(&rig, &[]).await;
+    wait_until_sealed_three_times(rig, &files).await;
 }
 
 #[tokio::test]

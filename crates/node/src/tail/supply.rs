@@ -211,7 +211,7 @@ impl TailKeeper {
         sleep(self.profile().slot() * SETTLE_SLOTS).await;
     }
 
-    /// Challenges never read a pad, so nothing else would find its damage before it is needed.
+    /// Challenges never read a free pad, so nothing else would find its damage before it is needed.
     pub(super) async fn scrub_pads(self: Arc<Self>) {
         loop {
             let masked = self.masked.clone();
