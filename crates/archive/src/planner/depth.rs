@@ -8,8 +8,9 @@ use std::time::Duration;
 
 /// It starts with this many, and has fewer only while a link is too slow for them.
 const MIN_BATCHES: usize = 4;
-/// With the default `queue_bytes`, this leaves a few `production` segments to be read ahead.
-const MAX_BATCHES: usize = 24;
+/// The most that may be in flight, for each second of a batch's good time. More short ones would
+/// only form a queue, in which other tenants' files would wait.
+const MAX_BATCHES_PER_S: f64 = 20.0;
 /// A batch is in good time if it takes this long, and its bytes at [`TARGET_RATE`].
 const TARGET_DELAY: Duration = Duration::from_secs(1);
 /// In bytes a second.
@@ -49,7 +50,8 @@ impl Depth {
         if took > self.target.max(self.quickest * 2) {
             self.batches -= usize::from(self.batches > MIN_BATCHES);
         } else if 2 * in_flight >= self.batches {
-            self.batches = MAX_BATCHES.min(self.batches + 1);
+            let most = (self.target.as_secs_f64() * MAX_BATCHES_PER_S) as usize;
+            self.batches = most.min(self.batches + 1);
         }
     }
 }

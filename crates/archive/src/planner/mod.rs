@@ -339,7 +339,10 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(class) => self.spacings[class as usize].batch_bytes,
+            Source::Shared(class) => {
+                let waiting_bytes = self.queues[class as usize].waiting_bytes();
+                self.spacings[class as usize].enough_bytes(waiting_bytes)
+            }
             Source::Backlog(_) => room_bytes,
         };
         let load = self.queues[need.class as usize].take(among, room_bytes, enough_bytes);

@@ -10,7 +10,7 @@ use super::messages::Destination;
 use super::nodes::{Nodes, Pads};
 use crate::SaveError;
 
-/// How many sectors to keep ready for a new segment, and one more for each four that are busy.
+/// How many sectors to keep ready for a new segment, and one more for each two that are busy.
 const SPARE_SECTORS: usize = 4;
 /// Backlog batches leave this many of those to shared batches, while more are being opened.
 const RESERVED_SECTORS: usize = 2;
@@ -338,7 +338,7 @@ impl Sectors {
         let busy = self.open.values().filter(|sector| sector.is_busy).count();
         let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
         let wanted = self.next_opening.is_some_and(|at| at <= now)
-            && spares + self.opening < SPARE_SECTORS + busy / 4
+            && spares + self.opening < SPARE_SECTORS + busy / 2
             && self.open.len() + self.opening < self.most_idle() + busy
             && self.balance >= Some(self.segment_price() + fees);
         self.opening += usize::from(wanted);

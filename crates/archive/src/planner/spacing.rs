@@ -10,6 +10,8 @@ const MIN_WIDTH: usize = 2;
 /// More than this shortens the wait very little, so it is exceeded only to keep batches short.
 const AMPLE_WIDTH: usize = 8;
 const MAX_WIDTH: usize = 24;
+/// A batch grows to this many times its usual size, if that much is waiting.
+const MAX_GROWTH: usize = 4;
 /// A further segment is filled beside the others for each this many that the load would fill in a
 /// segment's lifetime. That bounds the part that is left empty.
 const SEGMENTS_PER_WIDTH: f64 = 8.0;
@@ -20,7 +22,7 @@ const LOAD_MEMORY: Duration = Duration::from_secs(5);
 
 pub(super) struct Spacing {
     /// The size at which a batch is long enough.
-    pub(super) batch_bytes: usize,
+    batch_bytes: usize,
     /// The load at which one more segment is filled at once, in bytes a second.
     step_rate: f64,
     rate: f64,
@@ -51,6 +53,12 @@ impl Spacing {
 
     pub(super) fn sent(&mut self, now: Duration) {
         self.last_sent = now;
+    }
+
+    /// How long the next batch is to be. Batches leave at even intervals, so whatever this one leaves
+    /// behind waits for at least one more, which soon costs more than a longer transfer does.
+    pub(super) fn enough_bytes(&self, waiting_bytes: usize) -> usize {
+        waiting_bytes.clamp(self.batch_bytes, self.batch_bytes * MAX_GROWTH)
     }
 
     /// When the next batch may leave, or `None` if it must wait for one of those in flight.

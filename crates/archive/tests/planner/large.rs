@@ -20,14 +20,19 @@ fn two_core_nodes(nodes: usize) -> Shape {
     }
 }
 
+/// Sixteen nodes whose seal is not the limit. A full segment takes about 2.7 s.
+fn cheap_seal() -> Shape {
+    Shape { nodes: 16, pads: 128, sealing: seconds(2), checking_rate: 10e6, ..four_regions() }
+}
+
 fn large_files(count: usize, size_bytes: usize) -> Vec<File> {
     vec![File { tenant: OTHER, size_bytes, arrives: START }; count]
 }
 
-/// 20 MB/s of log-normal sizes with a mean of 0.8 MB, apart from the few above 8 MiB.
-fn heavy_tailed(lasts: Duration) -> Vec<File> {
+/// Log-normal sizes with a mean of 0.8 MB, apart from the few above 8 MiB.
+fn heavy_tailed(per_second: f64, lasts: Duration) -> Vec<File> {
     let mut random = StdRng::seed_from_u64(2);
-    let mut files = steady(LAB, 30.0, 0..1, lasts);
+    let mut files = steady(LAB, per_second, 0..1, lasts);
     for file in &mut files {
         let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
         file.size_bytes = ((260e3 * (1.5 * normal).exp()) as usize).clamp(1, 8 << 20);
@@ -71,10 +76,28 @@ fn a_large_file_fills_a_thin_uplink_and_leaves_a_share_to_small_ones() {
 #[test]
 fn heavy_tailed_files_get_prompt_receipts_even_beside_large_ones() {
     for beside in [Vec::new(), large_files(4, GIB)] {
-        let run = Run::of(two_core_nodes(48), 1, &[], [heavy_tailed(seconds(90)), beside].concat());
+        let run =
+            Run::of(two_core_nodes(48), 1, &[], [heavy_tailed(30.0, seconds(90)), beside].concat());
         assert!(run.p99(LAB) <= seconds(3));
         assert!(run.disk_ratio() <= 3.5);
     }
+}
+
+#[test]
+fn many_tenants_share_a_real_day_or_three_times_that() {
+    let tenants = [LAB, OTHER, "c", "d", "e", "f", "g", "h"];
+    for (per_second, target) in [(100.0, seconds(3)), (300.0, seconds(5))] {
+        let mut load = heavy_tailed(per_second, seconds(60));
+        load.iter_mut().zip(tenants.iter().cycle()).for_each(|(file, name)| file.tenant = name);
+        let run = Run::of(cheap_seal(), 1, &[], load);
+        assert!(run.p99(LAB) <= target);
+        println!("{} segments were unfilled at once", run.network.most_unfilled);
+    }
+}
+
+#[test]
+fn only_memory_and_the_network_limit_a_very_large_file() {
+    assert!(rate(&Run::of(cheap_seal(), 1, &[], large_files(1, 8 * GIB))) >= 220.0);
 }
 
 #[test]

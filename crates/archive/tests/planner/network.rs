@@ -104,6 +104,8 @@ pub(crate) struct Network {
     sectors: Vec<Sector>,
     pub(crate) faults: Vec<(Fault, std::ops::Range<Duration>)>,
     pub(crate) appends: usize,
+    /// The most segments that have been partly filled at once. Each pins three pads.
+    pub(crate) most_unfilled: usize,
     /// The nodes that have been sent a batch, and gave no answer.
     unanswering: BTreeSet<usize>,
     /// How many batches were sent to one of those afterwards.
@@ -130,6 +132,7 @@ impl Network {
             sectors: Vec::new(),
             faults: Vec::new(),
             appends: 0,
+            most_unfilled: 0,
             unanswering: BTreeSet::new(),
             sent_in_vain: 0,
             shape,
@@ -373,6 +376,8 @@ impl Network {
         if placed.batch.end_page() >= self.layout().shared_pages() {
             self.complete(id);
         }
+        let unfilled = self.sectors.iter().filter(|it| it.next_page.is_some()).count();
+        self.most_unfilled = self.most_unfilled.max(unfilled);
         let is_forgotten = self.random.random_bool(self.shape.mishaps);
         files.end_append(batch);
         files.save(batch, (!is_forgotten).then_some(self.now));
