@@ -283,9 +283,9 @@ impl Node {
             Source::MaskedBatch(key) => {
                 Box::new(move || Decoded::of_batch(key.placed.batch, masked.unmask(&key)?))
             }
-            Source::MaskedSegment(keys) => {
-                Box::new(move || Decoded::of_segment((masked.compose(&keys)?.into(), Vec::new())))
-            }
+            Source::MaskedSegment(keys) => Box::new(move || {
+                Ok(Decoded::of_segment((masked.compose(&keys)?.into(), Vec::new())))
+            }),
         };
         let permit = self.permit(party).await?;
         let unmasked = blocking(move || permit.run(|| self.at_priority_of(party, unmask))).await;
@@ -303,7 +303,10 @@ impl Node {
         self.serve(permit, id, move |node| {
             let sealed = node.store.read(id, index)?;
             let key = node.key();
-            let unseal = move || Decoded::of_segment(segment.decode(&replica, &key, sealed)?);
+            let unseal = move || {
+                let check = DataRoot::batches_with_trees;
+                segment.decode_with(&replica, &key, sealed, check).map(Decoded::of_segment)
+            };
             node.at_priority_of(party, unseal).transpose()
         })
         .await?
@@ -525,10 +528,12 @@ impl Proved {
 }
 
 impl Decoded {
-    fn of_segment((segment, batches): (Bytes, Vec<Batch>)) -> Result<Arc<Self>, StoreError> {
-        let prove = |batch: Batch| Ok((batch, Proved::of(segment.slice(batch.bytes()))?));
-        let batches = batches.into_iter().map(prove).collect::<Result<_, StoreError>>()?;
-        Ok(Arc::new(Self { batches, segment: Some(segment), whole: OnceLock::new() }))
+    fn of_segment((segment, batches): (Bytes, Vec<(Batch, DataTree)>)) -> Arc<Self> {
+        let prove = |(batch, tree): (Batch, _)| {
+            (batch, Proved { bytes: segment.slice(batch.bytes()), tree })
+        };
+        let batches = batches.into_iter().map(prove).collect();
+        Arc::new(Self { batches, segment: Some(segment), whole: OnceLock::new() })
     }
 
     fn of_batch(batch: Batch, bytes: Vec<u8>) -> Result<Arc<Self>, StoreError> {
@@ -573,7 +578,7 @@ mod tests {
 
     #[test]
     fn a_shared_segment_is_hashed_once_for_all_who_read_from_one_decode() {
-        let decoded = Decoded::of_segment((vec![1; 32 << 10].into(), Vec::new())).unwrap();
+        let decoded = Decoded::of_segment((vec![1; 32 << 10].into(), Vec::new()));
         assert!(decoded.proved_segment().is_none());
         decoded.build_segment_tree();
         assert!(decoded.proved_segment().is_some_and(|whole| whole.cut(0..1).is_ok()));

@@ -21,7 +21,7 @@ use crate::error::{check_length, ensure};
 use crate::hash::{Domain, HASH_BYTES, Hash};
 use crate::sector::{Node, counted};
 use crate::tree::{self, Tree};
-use crate::{CHUNK_BYTES, DataRoot, Error, Layout, PAGE_BYTES};
+use crate::{CHUNK_BYTES, DataRoot, DataTree, Error, Layout, PAGE_BYTES};
 
 /// A run of pages in a segment, and what they hold.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -127,10 +127,31 @@ impl Layout {
 impl DataRoot {
     /// The batches of a segment's plaintext, if every byte of it is what this root binds.
     pub fn batches(&self, segment: &[u8]) -> Option<Vec<Batch>> {
+        self.check(segment, |bytes| Some((Self::of(bytes), ()))).map(|(batches, _)| batches)
+    }
+
+    /// The same with each batch's tree, which costs no further hashing.
+    pub fn batches_with_trees(&self, segment: &[u8]) -> Option<Vec<(Batch, DataTree)>> {
+        let hash = |bytes: &[u8]| DataTree::build(bytes).ok().map(|tree| (tree.root(), tree));
+        self.check(segment, hash).map(|(batches, trees)| batches.into_iter().zip(trees).collect())
+    }
+
+    /// Reads a segment as a shared one, and failing that as one batch.
+    fn check<T>(
+        &self,
+        segment: &[u8],
+        hash: impl Fn(&[u8]) -> Option<(Self, T)>,
+    ) -> Option<(Vec<Batch>, Vec<T>)> {
         let layout = Layout::new(segment.len()).ok()?;
-        let shared = split(&layout, segment).filter(|all| layout.data_root(all) == *self);
-        shared.or_else(|| {
-            (Self::of(segment) == *self).then(|| vec![Batch::full(segment.len(), *self)])
+        let batch = |(first_page, &end): (u32, &u32)| {
+            let bytes = first_page as usize * PAGE_BYTES..end as usize * PAGE_BYTES;
+            let (hash, by_product) = hash(&segment[bytes])?;
+            Some((Batch { first_page, pages: end - first_page, hash }, by_product))
+        };
+        shared_ends(&layout, segment).into_iter().chain([vec![layout.pages()]]).find_map(|ends| {
+            let pages = [0].into_iter().chain(ends.iter().copied()).zip(&ends);
+            let found: (Vec<_>, Vec<_>) = pages.map(batch).collect::<Option<_>>()?;
+            (layout.data_root(&found.0) == *self).then_some(found)
         })
     }
 
@@ -140,19 +161,13 @@ impl DataRoot {
     }
 }
 
-/// Reads a segment as a shared one. It hashes nothing unless the index and the zeros are in order.
-fn split(layout: &Layout, segment: &[u8]) -> Option<Vec<Batch>> {
+/// The page after each batch of a shared segment, if its index and its zeros are in order.
+fn shared_ends(layout: &Layout, segment: &[u8]) -> Option<Vec<u32>> {
     let (body, index) = segment.split_at(layout.shared_pages() as usize * PAGE_BYTES);
     let is_set = |page: &u32| index[*page as usize / 8] >> (page % 8) & 1 == 1;
     let ends: Vec<u32> = (0..8 * PAGE_BYTES as u32).filter(is_set).map(|page| page + 1).collect();
     let unused = body.get(*ends.last()? as usize * PAGE_BYTES..)?;
-    if unused.iter().fold(0, |any, byte| any | byte) != 0 {
-        return None;
-    }
-    let batch = |(start, &end): (u32, &u32)| {
-        Batch::of(start, &body[start as usize * PAGE_BYTES..end as usize * PAGE_BYTES]).ok()
-    };
-    [0].into_iter().chain(ends.iter().copied()).zip(&ends).map(batch).collect()
+    (unused.iter().fold(0, |any, byte| any | byte) == 0).then_some(ends)
 }
 
 fn batch_tree(batches: &[Batch]) -> Tree {

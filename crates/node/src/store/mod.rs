@@ -27,7 +27,7 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
-use proof::{Batch, Layout, Opening};
+use proof::{Batch, DataRoot, Layout, Opening};
 use protocol::calls::node::{NodeError, Target};
 use protocol::{PublicKey, ReplicaId, SectorId};
 
@@ -250,12 +250,23 @@ impl Segment {
         &self,
         replica: &Replica,
         node: &PublicKey,
-        mut bytes: Vec<u8>,
+        bytes: Vec<u8>,
     ) -> Result<(Bytes, Vec<Batch>), StoreError> {
+        self.decode_with(replica, node, bytes, DataRoot::batches)
+    }
+
+    /// The same, with whatever `check` makes of a plaintext that matches its root.
+    pub(crate) fn decode_with<T>(
+        &self,
+        replica: &Replica,
+        node: &PublicKey,
+        mut bytes: Vec<u8>,
+        check: fn(&DataRoot, &[u8]) -> Option<T>,
+    ) -> Result<(Bytes, T), StoreError> {
         let key = replica.key(node, self.index, &self.data);
         seal::unseal(&replica.seal, &key, &mut bytes).map_err(|_| StoreError::Rotten)?;
-        match self.data.batches(&bytes) {
-            Some(batches) => Ok((bytes.into(), batches)),
+        match check(&self.data, &bytes) {
+            Some(checked) => Ok((bytes.into(), checked)),
             // A placeholder for a lost segment. Corruption never decodes to zeros.
             None if bytes.iter().all(|&byte| byte == 0) => Err(StoreError::NotHeld),
             None => Err(StoreError::Rotten),

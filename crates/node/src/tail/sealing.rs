@@ -26,6 +26,9 @@ const COMMIT_SLOTS: u32 = 2;
 const RESERVE_PARTS: u32 = 3;
 /// If the ledger does not tell the time within one part in this many of a window, the seal is urgent.
 const CLOCK_PARTS: u32 = 8;
+/// A segment that is not sealed within one part in this many of a window is checked, so that any damage
+/// can still be healed in time. A seal that begins sooner finds it for itself.
+const EARLY_CHECK_PARTS: u32 = 32;
 /// How long a commit is given to show in the ledger's list before it is made again.
 const RECOMMIT_SLOTS: u32 = 3;
 /// A commit waits for one part in this many of a slot, for the others of its batch to be synced.
@@ -127,7 +130,7 @@ impl TailKeeper {
             is_exact.then_some(()).ok_or(Setback::Unsealed)?;
             Ok::<_, Setback>(Sealed { segment: Segment { index, data, sealed }, stored })
         };
-        let sealed = Arc::new(blocking(check).await?);
+        let sealed = Arc::new(self.queue.check(check).await?);
         self.store_patiently(replica, &sealed).await?;
         Ok(sealed.segment.sealed)
     }
@@ -166,14 +169,11 @@ impl TailKeeper {
             let batches = masked.batches_with_root(replica, segment, data);
             masked.compose(&batches.ok_or(StoreError::NotHeld)?)
         };
-        // Damage that is found now can still be healed in time.
-        blocking(load.clone()).await?;
-
         let (deadline, wait_until) = self.times_of(tail).await;
         let sealing = self.queue.seal(Order {
             seal: tail.seal,
             key,
-            load: Box::new(load),
+            load: Box::new(load.clone()),
             deadline: Some(deadline),
             wait_until,
         });
@@ -183,8 +183,13 @@ impl TailKeeper {
             self.queue.hurry();
             std::future::pending().await
         };
+        let find_damage = async {
+            sleep(self.profile().window() / EARLY_CHECK_PARTS).await;
+            blocking(load).await.map(drop)
+        };
         tokio::select! {
             sealed = sealing => Ok(sealed?),
+            Err(damage) = find_damage => Err(damage.into()),
             never = hurry_if_awaited => never,
         }
     }

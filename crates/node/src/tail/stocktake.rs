@@ -16,9 +16,11 @@ const MOST_EXTRA_FIRST_PADS: usize = 32;
 /// A node makes this many pads without waiting for a shortage. By the time they run short its cores
 /// are sealing uploads, and a large file would have to wait minutes for more.
 const ADVANCE_PADS: usize = 48;
-/// Pads are short when fewer than this many are not lent, or fewer than one in [`SPARE_PARTS`].
+/// Pads are short when fewer than this many are not lent.
 const FEWEST_SPARE: usize = 4;
-const SPARE_PARTS: usize = 4;
+/// They are also short when no more than one in this many is. Seals then stop waiting for each other,
+/// and new pads take the lanes that this leaves empty.
+pub(super) const SHORTAGE_PARTS: usize = 3;
 
 /// One thing to do about one pad.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -145,7 +147,9 @@ impl Stocktake {
         let wanted = match current {
             0 => self.first_pads(),
             _ if current < self.stock() => self.stock() - current,
-            _ if current - lent < FEWEST_SPARE.max(current / SPARE_PARTS) => self.spare_lanes,
+            _ if current - lent < FEWEST_SPARE.max(current / SHORTAGE_PARTS + 1) => {
+                self.spare_lanes
+            }
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
@@ -198,7 +202,7 @@ mod tests {
     #[test]
     fn a_stock_of_pads_is_made_in_advance_and_more_only_when_they_run_short() {
         let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
-        assert_eq!([(0, 0), (8, 0), (48, 36), (48, 37)].map(made), [8, 40, 0, 5]);
+        assert_eq!([(0, 0), (8, 0), (48, 31), (48, 32)].map(made), [8, 40, 0, 5]);
         assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
         let first = |other_lanes| count(&Stocktake { other_lanes, ..with_pads(0, 0) }, Chore::Seal);
         assert_eq!([16, 32, 48].map(first), [24, 40, 40]);

@@ -2,18 +2,19 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use daemon::{blocking, lock};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use proof::PAGE_BYTES;
 use protocol::{Action, Stage};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::TailKeeper;
-use super::stocktake::{Chore, Stocktake};
+use super::stocktake::{Chore, SHORTAGE_PARTS, Stocktake};
 use crate::masked::PadKey;
 use crate::seal_queue::Order;
 use crate::store::StoreError;
@@ -25,12 +26,12 @@ const SETTLE_SLOTS: u32 = 3;
 const SEAL_CHANGE_WINDOWS: u32 = 3;
 const SCRUB_PAUSE_SLOTS: u32 = 4;
 const PROBE_PAUSE_SLOTS: u32 = 4;
-/// Pads are short when no more than one part in this many is free, or about to be.
-const SHORTAGE_PARTS: usize = 3;
 /// While pads are short, a batch waits this long for segments that are being filled.
 const FILLING_SLOTS: u32 = 3;
 /// Pads and the pages that they mask take at most one part in this many of the first disk.
 const DISK_PARTS: u64 = 4;
+/// A batch of pads that each take longer than this would add a second or more to a receipt.
+const QUICK_SEAL: Duration = Duration::from_millis(500);
 
 impl TailKeeper {
     pub(super) async fn supply_pads(self: Arc<Self>) {
@@ -135,7 +136,7 @@ impl TailKeeper {
             ration,
             room: (room_segments / 2) as usize,
             other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
-            is_seal_quick: seal_time < self.profile().slot(),
+            is_seal_quick: seal_time < self.profile().slot().min(QUICK_SEAL),
             spare_lanes,
         }
     }
@@ -185,19 +186,21 @@ impl TailKeeper {
             deadline,
             wait_until: Instant::now(),
         });
-        let masked = self.masked.clone();
+        let (masked, queue) = (self.masked.clone(), self.queue.clone());
         let pause = self.profile().slot() * SETTLE_SLOTS;
-        let keep = move |sealed: Vec<u8>| {
+        let check = move |sealed: Vec<u8>| {
             let mut decoded = sealed.clone();
             let is_decoded = seal::unseal(&key.seal, &seal_key, &mut decoded).is_ok();
-            if !is_decoded || decoded.iter().any(|&byte| byte != 0) {
+            if !is_decoded || decoded.chunks(PAGE_BYTES).any(|page| page != [0; PAGE_BYTES]) {
                 return Err(StoreError::Rotten);
             }
-            Ok(masked.put_pad(key, &sealed)?)
+            Ok(sealed)
         };
         async move {
             let sealed = sealing.await;
-            if let Err(error) = blocking(move || keep(sealed?)).await {
+            let checked = queue.check(move || check(sealed?)).await;
+            let keep = move || checked.and_then(|pad| Ok(masked.put_pad(key, &pad)?));
+            if let Err(error) = blocking(keep).await {
                 tracing::error!(pad = %key.id, %error, "cannot make a pad");
                 sleep(pause).await;
             }
