@@ -20,7 +20,7 @@ use protocol::{Grant, PublicKey, ReplicaId, SectorId, Signed, Statement};
 
 use crate::allowance::{Allowance, Permit};
 use crate::decode::{Flights, Reserve};
-use crate::masked::BatchKey;
+use crate::masked::{BatchKey, MaskedStore};
 use crate::ration::Ration;
 use crate::seal_queue::cpu_time_of;
 use crate::store::{Replica, Segment, StoreError};
@@ -77,11 +77,10 @@ impl Party {
     }
 }
 
-/// What a read is served from.
+/// What a whole segment is decoded from.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 enum Source {
     Sealed(ReplicaId, u32),
-    MaskedBatch(BatchKey),
     MaskedSegment(Vec<BatchKey>),
 }
 
@@ -94,8 +93,7 @@ struct Proved {
 /// What has been decoded from a [`Source`].
 struct Decoded {
     batches: HashMap<Batch, Proved>,
-    /// The whole segment, unless the source is a single batch.
-    segment: Option<Bytes>,
+    segment: Bytes,
     /// A shared segment's tree, which is built only if it is asked for.
     whole: OnceLock<Option<Proved>>,
 }
@@ -192,14 +190,16 @@ impl Node {
         let party = self.authorise(caller, from, &call, &replica, root).await?;
         party.claim_uplink()?;
 
-        let mut sources: Vec<_> = (masked.iter().map(|it| it.key))
-            .filter(|key| Some(key.placed.batch) == call.batch)
-            .map(Source::MaskedBatch)
-            .collect();
-        sources.push(Source::Sealed(call.replica, call.segment));
+        let copies = masked.iter().map(|it| it.key);
+        let copies = Vec::from_iter(copies.filter(|key| Some(key.placed.batch) == call.batch));
         let mut failure = NodeError::NotFound;
-        for source in sources {
-            match self.clone().read_from(party, source, &call).await {
+        for copy in copies.into_iter().map(Some).chain([None]) {
+            let sealed = Source::Sealed(call.replica, call.segment);
+            let outcome = match copy {
+                Some(key) => self.clone().read_masked(party, key, call.chunks.clone()).await,
+                None => self.clone().read_from(party, sealed, &call).await,
+            };
+            match outcome {
                 Err(NodeError::NotFound) => {}
                 Err(NodeError::Disk) => failure = NodeError::Disk,
                 outcome => return outcome,
@@ -277,16 +277,31 @@ impl Node {
         party: Party,
         source: Source,
     ) -> Result<Arc<Decoded>, NodeError> {
-        let masked = self.masked.clone();
-        let unmask: Box<dyn FnOnce() -> _ + Send> = match source {
+        let keys = match source {
             Source::Sealed(replica, index) => return self.unseal(party, replica, index).await,
-            Source::MaskedBatch(key) => {
-                Box::new(move || Decoded::of_batch(key.placed.batch, masked.unmask(&key)?))
-            }
-            Source::MaskedSegment(keys) => Box::new(move || {
-                Ok(Decoded::of_segment((masked.compose(&keys)?.into(), Vec::new())))
-            }),
+            Source::MaskedSegment(keys) => keys,
         };
+        let segment = self.unmask(party, move |masked| masked.compose(&keys)).await?;
+        Ok(Decoded::of_segment((segment.into(), Vec::new())))
+    }
+
+    /// This costs in proportion to the bytes that are sent, so readers need not share it.
+    async fn read_masked(
+        self: Arc<Self>,
+        party: Party,
+        key: BatchKey,
+        chunks: Range<u32>,
+    ) -> Result<Chunks, NodeError> {
+        self.unmask(party, move |masked| masked.unmask_chunks(&key, chunks)).await
+    }
+
+    async fn unmask<T: Send + 'static>(
+        self: Arc<Self>,
+        party: Party,
+        work: impl FnOnce(&MaskedStore) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let masked = self.masked.clone();
+        let unmask = move || work(&masked);
         let permit = self.permit(party).await?;
         let unmasked = blocking(move || permit.run(|| self.at_priority_of(party, unmask))).await;
         Ok(unmasked.ok_or(NodeError::Busy)??)
@@ -533,27 +548,18 @@ impl Decoded {
             (batch, Proved { bytes: segment.slice(batch.bytes()), tree })
         };
         let batches = batches.into_iter().map(prove).collect();
-        Arc::new(Self { batches, segment: Some(segment), whole: OnceLock::new() })
-    }
-
-    fn of_batch(batch: Batch, bytes: Vec<u8>) -> Result<Arc<Self>, StoreError> {
-        Ok(Arc::new(Self {
-            batches: [(batch, Proved::of(bytes.into())?)].into(),
-            segment: None,
-            whole: OnceLock::new(),
-        }))
+        Arc::new(Self { batches, segment, whole: OnceLock::new() })
     }
 
     /// The whole segment, if its tree is at hand.
     fn proved_segment(&self) -> Option<&Proved> {
-        let segment = self.segment.as_ref()?;
-        let full = self.batches.values().find(|batch| batch.bytes.len() == segment.len());
+        let full = self.batches.values().find(|batch| batch.bytes.len() == self.segment.len());
         full.or_else(|| self.whole.get()?.as_ref())
     }
 
     /// Hashes the whole segment, once for all who share this decode. It blocks.
     fn build_segment_tree(&self) {
-        self.whole.get_or_init(|| Proved::of(self.segment.clone()?).ok());
+        self.whole.get_or_init(|| Proved::of(self.segment.clone()).ok());
     }
 }
 

@@ -94,13 +94,26 @@ impl From<&DataTree> for PageTree {
 impl PageTree {
     /// The proof for one chunk, given its page. [`Error::Mismatch`] means that the page is wrong.
     pub fn prove(&self, chunk: u32, page: &[u8]) -> Result<RangeProof, Error> {
-        let cut = Cut::new(self.0[0].len() * PAGE_BYTES, &(chunk..chunk.saturating_add(1)))?;
-        check_length(page.len(), PAGE_BYTES)?;
-        let number = chunk / CHUNKS_PER_PAGE;
-        let DataTree(within) = DataTree::over(page, number * CHUNKS_PER_PAGE);
-        ensure(within[within.len() - 1][0] == self.0[0][number as usize], Error::Mismatch)?;
+        self.prove_range(chunk..chunk.saturating_add(1), page)
+    }
+
+    /// All the chunks of the pages in which these lie.
+    pub fn whole_pages(chunks: &Range<u32>) -> Range<u32> {
+        let end = chunks.end.div_ceil(CHUNKS_PER_PAGE).saturating_mul(CHUNKS_PER_PAGE);
+        chunks.start / CHUNKS_PER_PAGE * CHUNKS_PER_PAGE..end
+    }
+
+    /// Like [`Self::prove`] for a range of chunks, given [their pages](Self::whole_pages).
+    pub fn prove_range(&self, chunks: Range<u32>, pages: &[u8]) -> Result<RangeProof, Error> {
+        let cut = Cut::new(self.0[0].len() * PAGE_BYTES, &chunks)?;
+        let given = Self::whole_pages(&chunks);
+        check_length(pages.len(), given.len() * CHUNK_BYTES)?;
+        // Above the pages, this tree need not line up with the whole one.
+        let DataTree(within) = DataTree::over(pages, given.start);
+        let expected = &self.0[0][(given.start / CHUNKS_PER_PAGE) as usize..];
+        ensure(expected.starts_with(&within[CHUNKS_PER_PAGE.ilog2() as usize]), Error::Mismatch)?;
         let hash = |part: &Range<u32>| match part.len() / CHUNKS_PER_PAGE as usize {
-            0 => subtree_hash(&within, part.start % CHUNKS_PER_PAGE, part.len()),
+            0 => subtree_hash(&within, part.start - given.start, part.len()),
             pages => subtree_hash(&self.0, part.start / CHUNKS_PER_PAGE, pages),
         };
         Ok(RangeProof(cut.on(Side::Outside).map(hash).collect()))

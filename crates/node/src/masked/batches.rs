@@ -11,6 +11,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
@@ -18,7 +19,9 @@ use std::time::SystemTime;
 
 use daemon::lock;
 use itertools::Itertools;
-use proof::{Batch, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot};
+use proof::{
+    Batch, CHUNK_BYTES, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot,
+};
 use protocol::{Certified, PadId, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -332,6 +335,18 @@ impl BatchStore {
 
     pub(super) fn trees(&self, key: &BatchKey) -> Result<(Replica, Arc<BatchTrees>), StoreError> {
         self.noting_damage(key, |held| Ok((held.replica, held.trees.clone())))
+    }
+
+    /// Some masked chunks of a batch, unchecked.
+    pub(super) fn read_chunks(
+        &self,
+        key: &BatchKey,
+        chunks: Range<u32>,
+    ) -> Result<Vec<u8>, StoreError> {
+        self.noting_damage(key, |held| {
+            let offset = held.offset + chunks.start as usize * CHUNK_BYTES;
+            Ok(file::read_at(&held.path, offset, chunks.len() * CHUNK_BYTES)?)
+        })
     }
 
     /// One masked page, checked against its root.

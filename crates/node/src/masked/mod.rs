@@ -6,11 +6,16 @@ mod file;
 mod pads;
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use proof::{Batch, Commitment, DataRoot, DataTree, Layout, Mask, MaskedTrees, Opening, PageRoots};
-use protocol::calls::node::Target;
+use bytes::Bytes;
+use proof::{
+    Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, Layout, Mask, MaskedTrees, Opening,
+    PageRoots, PageTree,
+};
+use protocol::calls::node::{Chunks, Target};
 use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
 
 pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
@@ -147,6 +152,30 @@ impl MaskedStore {
             return Ok(bytes);
         }
         self.batches.verify(key).and(Err(StoreError::Rotten))
+    }
+
+    /// Some chunks of a batch's plaintext, checked, with their proof. Only their pages are read.
+    /// They must lie within the batch.
+    pub(crate) fn unmask_chunks(
+        &self,
+        key: &BatchKey,
+        chunks: Range<u32>,
+    ) -> Result<Chunks, StoreError> {
+        self.prepare_to_open(key)?;
+        let (replica, trees) = self.batches.trees(key)?;
+        let tree = trees.plaintext.get().ok_or(StoreError::NotHeld)?;
+        let (pages, first) = (PageTree::whole_pages(&chunks), key.placed.batch.chunks().start);
+        let mut bytes = self.batches.read_chunks(key, pages.clone())?;
+        let pad = PadKey { id: key.pad, seal: replica.seal };
+        let (pad, _) = self.pads.read(pad, first + pages.start..first + pages.end)?;
+        let mask = key.pad.mask(&self.network, &self.node, replica.id, &key.placed);
+        let unmasked = mask.remove_at(pages.start, &pad, &mut bytes);
+        let Ok(proof) = unmasked.and_then(|()| tree.prove_range(chunks.clone(), &bytes)) else {
+            return self.batches.verify(key).and(Err(StoreError::Rotten));
+        };
+        let start = (chunks.start - pages.start) as usize * CHUNK_BYTES;
+        let bytes = Bytes::from(bytes).slice(start..start + chunks.len() * CHUNK_BYTES);
+        Ok(Chunks { bytes, proof })
     }
 
     /// Unmasks a copy in place, and says whether that gave the batch. If so, it keeps the tree.

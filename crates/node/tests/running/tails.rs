@@ -87,6 +87,23 @@ impl Rig {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_read_of_a_masked_batch_needs_and_checks_only_its_own_pages() {
+    let rig = Rig::start().await;
+    let masked = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    assert!(rig.proves_masked(&masked).await);
+    for file in std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap() {
+        let file = std::fs::File::options().write(true).open(file.unwrap().path()).unwrap();
+        if let Some(offset) = file.metadata().unwrap().len().checked_sub(32) {
+            std::os::unix::fs::FileExt::write_all_at(&file, &[0; 32], offset).unwrap();
+        }
+    }
+    assert_eq!(rig.read_batch(&rig.verifier, &masked, None).await, Ok(()));
+    let batch = Some(masked.placed.batch);
+    let damaged = Read { replica: replica(0), segment: 0, batch, chunks: 3..5, grant: None };
+    assert_eq!(rig.call(&rig.verifier, 0, damaged).await.err(), Some(NodeError::Disk));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commits_to() {
     let rig = Rig::start().await;
     let stranger = rig.call(&SecretKey::generate(), 0, first_batch(0, pages(1, 2))).await;

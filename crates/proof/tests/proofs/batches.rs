@@ -47,6 +47,9 @@ fn every_range_of_a_batch_of_any_length_is_proved_against_its_blake3_hash() {
 fn a_shared_segments_root_binds_its_batches_its_zeros_and_its_index() {
     let (batches, segment) = shared();
     let root = layout().data_root(&batches);
+    let trees = root.batches_with_trees(&segment).unwrap();
+    let roots = trees.iter().map(|(batch, tree)| (*batch, tree.root()));
+    assert!(roots.eq(batches.iter().map(|batch| (*batch, batch.hash))));
     assert_eq!(root.batches(&segment), Some(batches));
     let index = 15 * PAGE_BYTES;
     for at in
@@ -57,6 +60,21 @@ fn a_shared_segments_root_binds_its_batches_its_zeros_and_its_index() {
             changed[at] ^= 1 << bit;
             assert!(!root.matches(&changed), "bit {bit} of byte {at}");
         }
+    }
+}
+
+#[test]
+fn any_range_of_a_batch_is_proved_from_its_own_pages_unless_one_is_wrong() {
+    let bytes = noise("ranges", 7);
+    let whole = proof::DataTree::build(&bytes).unwrap();
+    let tree = proof::PageTree::from(&whole);
+    for chunks in (1..=28).flat_map(|end| (0..end).map(move |start| start..end)) {
+        let pages = proof::PageTree::whole_pages(&chunks);
+        let [start, end] = [pages.start, pages.end].map(|it| it as usize * proof::CHUNK_BYTES);
+        let mut pages = bytes[start..end].to_vec();
+        assert_eq!(tree.prove_range(chunks.clone(), &pages), whole.prove(chunks.clone()));
+        *pages.last_mut().unwrap() ^= 1;
+        assert_eq!(tree.prove_range(chunks, &pages), Err(proof::Error::Mismatch));
     }
 }
 
