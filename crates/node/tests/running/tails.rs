@@ -223,10 +223,15 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     let challenged = rig.mask(0, first_batch(0, pages(0, 8))).await.unwrap();
     assert!(rig.proves_masked(&challenged).await);
     let mut fill = 1;
-    while rig.mask(0, first_batch(0, pages(fill, 8))).await != Err(NodeError::Busy) {
-        fill += 1;
+    // A node that is short of cores lends no pads for a while.
+    until(async || {
+        let outcome = rig.mask(0, first_batch(0, pages(fill, 8))).await;
+        assert!(matches!(outcome, Ok(_) | Err(NodeError::Busy | NodeError::NoPad)), "{outcome:?}");
+        fill += u8::from(outcome.is_ok());
         assert!(fill < 50, "there is no bound");
-    }
+        outcome == Err(NodeError::Busy)
+    })
+    .await;
     let other = rig.add_sector(SectorId(8));
     let others = MaskBatch { sector: SectorId(8), ..first_batch(0, pages(0, 8)) };
     rig.call(&other, 0, others).await.expect("another owner is not held up");
@@ -313,7 +318,9 @@ async fn a_node_follows_a_ledger_that_has_really_gone_back_to_an_old_list() {
 #[tokio::test(flavor = "multi_thread")]
 async fn sending_a_batch_again_costs_no_write_unless_it_needs_mending() {
     let rig = Rig::start().await;
-    let send = async || rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    // It names its pad, since the promise of one to a first batch could lapse between the calls.
+    let batch = || MaskBatch { first_page: 1, pad: Some(PadId(0)), ..first_batch(0, pages(1, 2)) };
+    let send = async || rig.mask(0, batch()).await.unwrap();
     let masked = send().await;
     let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
     let file = files.flatten().find(|it| it.metadata().unwrap().len() > 0).unwrap().path();
