@@ -180,15 +180,28 @@ pub(crate) fn usage(db: Db, tenant: &str) -> Result<Usage> {
     Ok(first(db, sql, (tenant,), Usage::from_row)?.unwrap_or_default())
 }
 
-/// Adds a newly recorded entry to its tenant's usage, unless a statement has counted it.
-pub(crate) fn charge(db: Db, tenant: &str, version: Serial, entry: &Metadata) -> Result<()> {
-    let sql = "INSERT INTO usage SELECT ?1, ?2, ?3, ?4, 0 FROM head
-               WHERE billed_through < ?5 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?5)
-               ON CONFLICT (tenant) DO UPDATE
+/// Adds newly recorded entries to their tenants' usage, except those that a statement has counted.
+pub(crate) fn charge<'a>(
+    db: Db,
+    entries: impl Iterator<Item = (&'a String, Serial, &'a Metadata)>,
+) -> Result<()> {
+    let through = first(db, "SELECT billed_through FROM head", (), |row| row.get(0))?.unwrap_or(0);
+    let mut sums = BTreeMap::<_, Usage>::new();
+    for (tenant, version, entry) in entries {
+        if version.0 > through
+            || exists(db, "SELECT 1 FROM unbilled WHERE version = ?1", (version.0,))?
+        {
+            let (sum, file) = (sums.entry(tenant).or_default(), entry.kind.file());
+            sum.spent.0 += entry.charge.0;
+            sum.bytes += file.map_or(0, |file| file.size_bytes);
+            sum.versions += u64::from(file.is_some());
+        }
+    }
+    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
                SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
                    files = usage.files + ?4";
-    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
-    run(db, sql, (tenant, entry.charge.0, size_bytes, files, version.0))
+    sums.into_iter()
+        .try_for_each(|(tenant, it)| run(db, sql, (tenant, it.spent.0, it.bytes, it.versions)))
 }
 
 /// Counts a newly recorded renewal in the period that begins with this window.

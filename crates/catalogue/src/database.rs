@@ -15,10 +15,11 @@ use futures::FutureExt;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::continuity::{Landmark, RECONNECT_PAUSE};
+use super::group::{self, Groupable};
 use super::link::Link;
 use super::postgres::Postgres;
 use super::sql::{Connection, Db};
@@ -187,10 +188,12 @@ impl Database {
         &self,
         change: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (began, _turn) = (Instant::now(), self.turns_to_write.acquire().await);
-        let outcome = self.write_soon(change).await;
-        self.observe("write", began);
-        outcome
+        self.in_turn(writer::job(change)).await
+    }
+
+    /// Like [`Database::write`], but together with others of its kind that are waiting.
+    pub(crate) async fn write_grouped<W: Groupable>(&self, write: W) -> Result<W::Outcome> {
+        self.in_turn(group::job(write)).await
     }
 
     /// Like [`Database::write`], but ahead of the queue.
@@ -198,7 +201,17 @@ impl Database {
         &self,
         change: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (job, replied) = writer::job(change);
+        self.submit(writer::job(change)).await
+    }
+
+    async fn in_turn<T>(&self, job: (Job, oneshot::Receiver<Result<T>>)) -> Result<T> {
+        let (began, _turn) = (Instant::now(), self.turns_to_write.acquire().await);
+        let outcome = self.submit(job).await;
+        self.observe("write", began);
+        outcome
+    }
+
+    async fn submit<T>(&self, (job, replied): (Job, oneshot::Receiver<Result<T>>)) -> Result<T> {
         self.writes.send(job).await.map_err(CatalogueError::new)?;
         replied.await.map_err(CatalogueError::new)?
     }

@@ -1,14 +1,18 @@
 //! How long each listed file is paid for. A version that is overwritten or deleted owes nothing more.
 
+use std::collections::BTreeMap;
+
 use metadata::Rent;
 use metadata::names::{Bucket, Serial};
 use protocol::{Credits, Window};
 
-use super::sql::{Db, Row, all, changes, first, run};
+use super::sql::{Db, Row, all, all_rows, changes, first, run, run_rows};
 use super::{Catalogue, Result, Term, buckets};
 
 pub(crate) const DUE: &str = "SELECT version, price, paid FROM dues
     WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 ORDER BY paid, version LIMIT ?4";
+const OR_ADD: &str = "ON CONFLICT (bucket, paid) DO UPDATE
+    SET price = due_totals.price + excluded.price, files = due_totals.files + excluded.files";
 const LAPSES_AT_ONCE: usize = 1024;
 const UNDONE_AT_ONCE: i64 = 256;
 
@@ -127,7 +131,7 @@ impl Catalogue {
         let write = move |db: Db| {
             versions.iter().try_for_each(|&version| {
                 run(db, "DELETE FROM undone_files WHERE version = ?1", (version.0,))?;
-                note_if_undone(db, version, Window(0))
+                note_if_undone(db, version)
             })
         };
         self.db.write(write).await
@@ -156,7 +160,7 @@ pub(crate) fn extend(db: Db, version: Serial, paid: Window) -> Result<()> {
     let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0, 0)
                ON CONFLICT (version) DO UPDATE SET paid = ?2, lapsed = 0 WHERE dues.paid < ?2";
     run(db, sql, (version.0, paid.0))?;
-    note_if_undone(db, version, Window(0))?;
+    note_if_undone(db, version)?;
     add_to_totals(db, version)
 }
 
@@ -165,12 +169,12 @@ pub(crate) fn set_end(db: Db, Term { version, ends }: Term) -> Result<()> {
     run(db, "UPDATE dues SET ends = ?2 WHERE version = ?1", (version.0, ends.0))
 }
 
-/// Has a listed file's sectors renewed, if it is paid for beyond both its end and `at_least`.
-pub(crate) fn note_if_undone(db: Db, version: Serial, at_least: Window) -> Result<()> {
+/// Has a listed file's sectors renewed, if it is paid for beyond its end.
+pub(crate) fn note_if_undone(db: Db, version: Serial) -> Result<()> {
     let sql = "INSERT INTO undone_files SELECT version FROM dues
-               WHERE version = ?1 AND bucket <> 0 AND paid > ends AND paid > ?2
+               WHERE version = ?1 AND bucket <> 0 AND paid > ends
                ON CONFLICT DO NOTHING";
-    run(db, sql, (version.0, at_least.0))
+    run(db, sql, (version.0,))
 }
 
 /// Forgets some of what was paid, until before this window, for files that are not listed. Says
@@ -181,14 +185,27 @@ pub(crate) fn forget_unlisted(db: Db, window: Window, limit: i64) -> Result<bool
     changes(db, sql, (window.0, limit))
 }
 
-/// For a file that is now listed. Any renewal of it that was recorded first still counts.
-pub(crate) fn start(db: Db, bucket: i64, Term { version, ends }: Term, rent: Rent) -> Result<()> {
-    let sql = "INSERT INTO dues VALUES (?1, ?2, ?3, ?4, 0, ?5)
-               ON CONFLICT (version) DO UPDATE SET bucket = ?2, price = ?3, ends = ?5";
-    run(db, sql, (version.0, bucket, rent.renewal_price.0, rent.paid.0, ends.0))?;
-    // An upload's paid time is rounded up to a day, which its sectors need not last.
-    note_if_undone(db, version, rent.paid)?;
-    add_to_totals(db, version)
+/// For files that are now listed, each in its bucket. Any renewal that was recorded first still counts.
+pub(crate) fn start(db: Db, files: &[(i64, Term, Rent)]) -> Result<()> {
+    let sql = "INSERT INTO dues VALUES {rows} ON CONFLICT (version) DO UPDATE
+               SET bucket = excluded.bucket, price = excluded.price, ends = excluded.ends
+               RETURNING version, paid";
+    let rows = files.iter().map(|(bucket, term, rent)| {
+        (term.version.0, *bucket, rent.renewal_price.0, rent.paid.0, false, term.ends.0)
+    });
+    let paid = all_rows(db, sql, rows, |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let (paid, mut totals) = (BTreeMap::<i64, Window>::from_iter(paid), BTreeMap::new());
+    for (bucket, Term { version, .. }, rent) in files {
+        // An upload's paid time is rounded up to a day, which its sectors need not last.
+        if paid[&version.0] > rent.paid {
+            note_if_undone(db, *version)?;
+        }
+        let (price, count) = totals.entry((*bucket, paid[&version.0].0)).or_insert((0, 0));
+        (*price, *count) = (*price + rent.renewal_price.0, *count + 1);
+    }
+    let rows =
+        totals.into_iter().map(|((bucket, paid), (price, count))| (bucket, paid, price, count));
+    run_rows(db, &format!("INSERT INTO due_totals VALUES {{rows}} {OR_ADD}"), rows)
 }
 
 /// For a version that is no longer listed, and so never will be again.
@@ -198,11 +215,8 @@ pub(crate) fn stop(db: Db, version: Serial) -> Result<()> {
 }
 
 fn add_to_totals(db: Db, version: Serial) -> Result<()> {
-    let sql = "INSERT INTO due_totals
-               SELECT bucket, paid, price, 1 FROM dues WHERE version = ?1 AND bucket <> 0
-               ON CONFLICT (bucket, paid) DO UPDATE
-               SET price = due_totals.price + excluded.price, files = due_totals.files + 1";
-    run(db, sql, (version.0,))
+    let its_row = "SELECT bucket, paid, price, 1 FROM dues WHERE version = ?1 AND bucket <> 0";
+    run(db, &format!("INSERT INTO due_totals {its_row} {OR_ADD}"), (version.0,))
 }
 
 fn take_from_totals(db: Db, version: Serial) -> Result<()> {

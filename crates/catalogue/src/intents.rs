@@ -4,7 +4,8 @@
 //! another was acknowledged always has the greater serial. The greatest serial is the newest
 //! version, in whatever order the saves finish and whatever order a rebuild finds them in.
 
-use std::collections::HashMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use metadata::PartId;
@@ -12,8 +13,9 @@ use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, Tags};
 use protocol::{Checksum, Claim, Credits, SectorId};
 
+use super::group::Groupable;
 use super::settings::{self, SettingsChange};
-use super::sql::{Db, Row, all, exists, first, run};
+use super::sql::{Db, Row, all, all_rows, exists, first, run, run_rows};
 use super::{
     Catalogue, CatalogueError, Result, RunId, advances, buckets, doubts, gaps, runs, serials, tags,
     uploads, versions,
@@ -114,21 +116,19 @@ type Newest = Option<(Serial, Option<String>)>;
 
 impl Catalogue {
     pub async fn begin(&self, intent: Intent) -> Result<(Serial, Turn)> {
-        self.db.write(move |db| begin(db, &intent)).await
+        self.db.write_grouped(intent).await
     }
 
     /// For a write that was not saved, and never will be.
     pub async fn withdraw(&self, version: Serial) -> Result<()> {
-        self.db.write(move |db| remove(db, version)).await
+        self.db.write(move |db| remove(db, &[version])).await
     }
 
     /// For retired runs whose every saved write is recorded. The others never will be.
     pub async fn forget_runs(&self, retired: Vec<RunId>) -> Result<()> {
         let forget = move |db: Db, id: RunId| {
             let sql = "SELECT version FROM intents WHERE run = ?1";
-            for version in all(db, sql, (id.0,), |row| row.get(0))? {
-                remove(db, Serial(version))?;
-            }
+            remove(db, &all(db, sql, (id.0,), |row| row.get(0).map(Serial))?)?;
             run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
         };
         self.db.write(move |db| retired.iter().try_for_each(|&id| forget(db, id))).await
@@ -234,8 +234,102 @@ impl WriteFloors {
 }
 
 pub(crate) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
-    runs::check_alive(db, intent.run)?;
-    let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
+    Ok(Intent::write_all(db, std::slice::from_ref(intent))?.remove(0))
+}
+
+impl Groupable for Intent {
+    type Outcome = (Serial, Turn);
+
+    fn key(&self) -> Option<&Name> {
+        ((self.adds_file || self.deletes_file) && self.upload.is_none()).then_some(&self.name)
+    }
+
+    fn write_all(db: Db, intents: &[Self]) -> Result<Vec<(Serial, Turn)>> {
+        let by: HashSet<_> = intents.iter().map(|intent| intent.run).collect();
+        by.into_iter().try_for_each(|id| runs::check_alive(db, id))?;
+        let (mut shared, new) = (Shared::default(), new_keys(db, intents)?);
+        let turns =
+            (0..).zip(intents).map(|(at, it)| decide(db, &mut shared, it, new.contains(&at)));
+        let turns: Vec<_> = turns.collect::<Result<_>>()?;
+        let going = intents.iter().zip(&turns).filter(|(_, (_, turn))| *turn == Turn::Go);
+        let rows = going.map(|(intent, (version, _))| {
+            let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
+            let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
+            let [upload, retags] =
+                [intent.upload, intent.retags].map(|it| it.unwrap_or_default().0);
+            let (key, print) = (key.as_bytes(), intent.print());
+            (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags)
+        });
+        run_rows(db, "INSERT INTO intents VALUES {rows}", rows)?;
+        shared.write_back(db).map(|()| turns)
+    }
+}
+
+/// What the writes of a group have in common. It is read once, and written once.
+#[derive(Default)]
+struct Shared {
+    last_serial: Option<Serial>,
+    /// What a write that adds a file to each bucket is told.
+    refusals: HashMap<Bucket, Option<Turn>>,
+    /// What each tenant had spent or set aside before, and what the group sets aside.
+    credit: BTreeMap<String, (u64, u64)>,
+}
+
+impl Shared {
+    fn next_serial(&mut self, db: Db) -> Result<Serial> {
+        let next =
+            self.last_serial.map_or_else(|| serials::next(db), |it| Ok(serials::after(it)))?;
+        Ok(*self.last_serial.insert(next))
+    }
+
+    fn check_bucket(&mut self, db: Db, intent: &Intent) -> Result<Option<Turn>> {
+        if !intent.adds_file {
+            return check_bucket(db, intent);
+        }
+        if !self.refusals.contains_key(&intent.name.bucket) {
+            self.refusals.insert(intent.name.bucket.clone(), check_bucket(db, intent)?);
+        }
+        Ok(self.refusals[&intent.name.bucket])
+    }
+
+    /// Sets a write's charge aside, and says whether its tenant had that much.
+    fn reserve(&mut self, db: Db, intent: &Intent) -> Result<bool> {
+        let tenant = &intent.name.bucket.tenant;
+        let (before, reserved) = match self.credit.entry(tenant.clone()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => unknown.insert((taken(db, tenant)?, 0)),
+        };
+        let can_pay = intent.charge.0 <= intent.credit.0.saturating_sub(*before + *reserved);
+        *reserved += if can_pay { intent.charge.0 } else { 0 };
+        Ok(can_pay)
+    }
+
+    fn write_back(self, db: Db) -> Result<()> {
+        self.last_serial.map(|last| serials::raise_to(db, last)).transpose()?;
+        let sql = "INSERT INTO usage VALUES (?1, 0, 0, 0, ?2)
+                   ON CONFLICT (tenant) DO UPDATE SET reserved = usage.reserved + ?2";
+        let mut reserving = self.credit.iter().filter(|(_, (_, reserved))| *reserved > 0);
+        reserving.try_for_each(|(tenant, (_, reserved))| run(db, sql, (tenant, *reserved)))
+    }
+}
+
+/// The places in the list of those writes whose keys have no version, and no write in flight.
+fn new_keys(db: Db, intents: &[Intent]) -> Result<Vec<i64>> {
+    let sql = "SELECT column1 FROM (VALUES {rows}) AS wanted WHERE coalesce(
+        (SELECT version FROM intents WHERE tenant = column2 AND bucket = column3 AND key = column4
+         LIMIT 1),
+        (SELECT age FROM versions
+         WHERE bucket = (SELECT id FROM buckets WHERE tenant = column2 AND name = column3)
+             AND key = column4 ORDER BY age LIMIT 1)
+    ) IS NULL";
+    let names = (0..).zip(intents.iter().map(|intent| &intent.name));
+    let rows = names.map(|(at, it)| (at, &it.bucket.tenant, &it.bucket.name, it.key.as_bytes()));
+    all_rows(db, sql, rows, |row| row.get(0))
+}
+
+/// `is_new` if the key has no version, and no write in flight.
+fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<(Serial, Turn)> {
+    let tenant = &intent.name.bucket.tenant;
     if let Some(upload) = intent.upload
         && let Some(outcome) = check_upload(db, intent, upload)?
     {
@@ -250,9 +344,10 @@ pub(crate) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     }
     let flying = match intent.retags {
         Some(file) => retagging(db, &intent.name, file)?,
+        None if is_new => None,
         None => flying(db, &intent.name)?,
     };
-    let newest = newest(db, &intent.name)?;
+    let newest = if is_new { None } else { newest(db, &intent.name)? };
     // The same change may have named its version, and so not have waited for a copy in flight.
     if let (Some(_), Some(basis)) = (intent.retags, &intent.basis)
         && !basis.holds(db, &intent.name, &newest)?
@@ -262,8 +357,8 @@ pub(crate) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
         return Ok((version, Turn::Repeat(run)));
     }
-    let version = serials::next(db)?;
-    if let Some(refusal) = check_bucket(db, intent)? {
+    let version = shared.next_serial(db)?;
+    if let Some(refusal) = shared.check_bucket(db, intent)? {
         return Ok((version, refusal));
     }
     if let Some(basis) = &intent.basis
@@ -288,20 +383,8 @@ pub(crate) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         }
         advances::add(db, tenant, intent.advance)?;
     }
-    if intent.charge > Credits::ZERO {
-        if !can_pay(db, tenant, intent.charge, intent.credit)? {
-            return Ok((version, Turn::TooLittleCredit));
-        }
-        let sql = "INSERT INTO usage VALUES (?1, 0, 0, 0, ?2)
-                   ON CONFLICT (tenant) DO UPDATE SET reserved = usage.reserved + ?2";
-        run(db, sql, (tenant, intent.charge.0))?;
-    }
-    let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
-    let [upload, retags] = [intent.upload, intent.retags].map(|it| it.unwrap_or_default().0);
-    let (key, print) = (key.as_bytes(), intent.print());
-    let row = (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags);
-    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)", row)?;
-    Ok((version, Turn::Go))
+    let can_pay = intent.charge == Credits::ZERO || shared.reserve(db, intent)?;
+    Ok((version, if can_pay { Turn::Go } else { Turn::TooLittleCredit }))
 }
 
 /// An upload is completed at most once, so a retry is matched by its upload, whatever else has been
@@ -492,17 +575,22 @@ pub(crate) fn can_pay(db: Db, tenant: &str, charge: Credits, credit: Credits) ->
 
 /// What a tenant who was given `credit` has neither spent nor set aside.
 pub(crate) fn spendable(db: Db, tenant: &str, credit: Credits) -> Result<Credits> {
-    let sql = "SELECT spent + reserved FROM usage WHERE tenant = ?1";
-    let taken = first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0);
-    Ok(Credits(credit.0.saturating_sub(taken)))
+    Ok(Credits(credit.0.saturating_sub(taken(db, tenant)?)))
 }
 
-/// Ends an intent, if it is still there, and frees its credit.
-pub(crate) fn remove(db: Db, version: Serial) -> Result<()> {
-    let sql = "SELECT tenant, charge FROM intents WHERE version = ?1";
-    let held: Option<(String, i64)> =
-        first(db, sql, (version.0,), |row| Ok((row.get(0)?, row.get(1)?)))?;
-    let Some((tenant, charge)) = held else { return Ok(()) };
-    run(db, "DELETE FROM intents WHERE version = ?1", (version.0,))?;
-    run(db, "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1", (&tenant, charge))
+fn taken(db: Db, tenant: &str) -> Result<u64> {
+    let sql = "SELECT spent + reserved FROM usage WHERE tenant = ?1";
+    Ok(first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0))
+}
+
+/// Ends those of these intents that are still there, and frees their credit.
+pub(crate) fn remove(db: Db, versions: &[Serial]) -> Result<()> {
+    let sql = "DELETE FROM intents WHERE version IN ({rows}) RETURNING tenant, charge";
+    let mut freed = BTreeMap::<String, u64>::new();
+    all_rows(db, sql, versions.iter().map(|version| (version.0,)), |row| {
+        *freed.entry(row.get(0)?).or_default() += row.get::<u64>(1)?;
+        Ok(())
+    })?;
+    let sql = "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1";
+    freed.iter().try_for_each(|(tenant, charge)| run(db, sql, (tenant, *charge)))
 }

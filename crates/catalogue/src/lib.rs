@@ -20,6 +20,7 @@ mod dues;
 #[cfg(any(test, feature = "laboratory"))]
 pub mod fixtures;
 mod gaps;
+mod group;
 mod intents;
 mod leeway;
 mod link;

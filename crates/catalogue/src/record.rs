@@ -1,43 +1,52 @@
 //! Taking in a receipt.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
-use metadata::names::{Name, Serial};
+use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use metadata::{Kind, Metadata};
 use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 
-use super::sql::{Db, changes, decoded, encoded, run};
-use super::versions::{self, Key, Term};
+use super::group::Groupable;
+use super::sql::{Db, Value, all_rows, changes, decoded, encoded, run, run_rows};
+use super::versions::{self, Term};
 use super::{
-    Catalogue, Result, advances, billing, buckets, burials, dues, intents, leeway, renewals,
-    settings, tags, uploads,
+    Catalogue, Result, Witness, advances, billing, buckets, burials, dues, intents, leeway,
+    renewals, settings, tags, uploads,
 };
+
+/// A receipt, with all that can be worked out before the writer takes it.
+struct Recording {
+    receipt: Arc<Receipt>,
+    name: Name,
+    term: Term,
+    entry: Metadata,
+    claim: Value,
+    schedule: Option<Schedule>,
+    is_doubting: bool,
+    witness: Arc<OnceLock<Witness>>,
+    oldest_news: Arc<Mutex<Option<Serial>>>,
+}
 
 impl Catalogue {
     /// Durably takes in all that follows from a receipt: the version, the charge, and the end of
     /// its multipart upload.
     pub async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
-        let (witness, schedule) = (self.witness.clone(), self.schedule.get().copied());
-        let (oldest_news, is_doubting) = (self.oldest_news.clone(), self.is_doubting());
-        let write = move |db: Db| {
-            let version = Serial(receipt.claim.entry.label.version.cast_signed());
-            intents::remove(db, version)?;
-            let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
-            if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
-                record(db, version, &receipt, schedule)?;
-                if is_doubting {
-                    leeway::keep_in_doubt(db, &receipt.claim.entry.label)?;
-                }
-                let mut oldest = lock(&oldest_news);
-                *oldest = Some(oldest.map_or(version, |oldest| oldest.min(version)));
-                witness.get().map(|witness| witness.saw(version)).transpose()?;
-                return Ok(());
-            }
-            prefer_longer_lasting(db, version, &receipt)
+        let label = &receipt.claim.entry.label;
+        let recording = Recording {
+            name: Name::of(label),
+            term: Term { version: Serial(label.version.cast_signed()), ends: receipt.ends() },
+            entry: Metadata::of(label)?,
+            claim: encoded(&receipt.claim),
+            schedule: self.schedule.get().copied(),
+            is_doubting: self.is_doubting(),
+            witness: self.witness.clone(),
+            oldest_news: self.oldest_news.clone(),
+            receipt,
         };
-        self.db.write(write).await
+        Box::pin(self.db.write_grouped(recording)).await
     }
 
     /// Replaces a recorded version's receipt with another for the same entry in the same sectors.
@@ -54,6 +63,48 @@ impl Catalogue {
             add_certificates(db, &receipt)
         };
         self.db.write(write).await
+    }
+}
+
+impl Groupable for Recording {
+    type Outcome = ();
+
+    fn key(&self) -> Option<&Name> {
+        let is_a_version = matches!(self.entry.kind, Kind::File(_) | Kind::Deletion);
+        (is_a_version && !self.name.key.is_empty()).then_some(&self.name)
+    }
+
+    fn write_all(db: Db, all: &[Self]) -> Result<Vec<()>> {
+        intents::remove(db, &Vec::from_iter(all.iter().map(|it| it.term.version)))?;
+        let sql = "INSERT INTO claims VALUES {rows} ON CONFLICT DO NOTHING RETURNING version";
+        let rows = all.iter().map(|it| (it.term.version.0, it.claim.clone()));
+        let inserted = all_rows(db, sql, rows, |row| row.get(0).map(Serial))?;
+        let (new, known): (Vec<_>, Vec<_>) =
+            all.iter().partition(|it| inserted.contains(&it.term.version));
+        known.iter().try_for_each(|it| prefer_longer_lasting(db, it.term.version, &it.receipt))?;
+
+        billing::charge(
+            db,
+            new.iter().map(|it| (&it.name.bucket.tenant, it.term.version, &it.entry)),
+        )?;
+        let (mut ids, mut versions, mut certified) = (HashMap::new(), Vec::new(), Vec::new());
+        for &it in &new {
+            if !certified.contains(&&it.receipt.certificates) {
+                certified.push(&it.receipt.certificates);
+                add_certificates(db, &it.receipt)?;
+            }
+            versions.extend(record(db, it, &mut ids)?.map(|bucket| (bucket, it)));
+            if it.is_doubting {
+                leeway::keep_in_doubt(db, &it.receipt.claim.entry.label)?;
+            }
+        }
+        add_versions(db, &versions)?;
+        for Self { term: Term { version, .. }, oldest_news, witness, .. } in new {
+            let mut oldest = lock(oldest_news);
+            *oldest = Some(oldest.map_or(*version, |oldest| oldest.min(*version)));
+            witness.get().map(|witness| witness.saw(*version)).transpose()?;
+        }
+        Ok(vec![(); all.len()])
     }
 }
 
@@ -92,7 +143,7 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     add_certificates(db, receipt)?;
     burials::shorten(db, key, term)?;
     dues::set_end(db, term)?;
-    dues::note_if_undone(db, version, Window(0))
+    dues::note_if_undone(db, version)
 }
 
 pub(crate) fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
@@ -123,67 +174,81 @@ fn add_if_rival(db: Db, certificate: &Certified<Saved>) -> Result<()> {
     run(db, sql, (id.sector.0, id.number, encoded(&contents), bytes))
 }
 
-fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>) -> Result<()> {
-    let label = &receipt.claim.entry.label;
-    let entry = Metadata::of(label)?;
-    add_certificates(db, receipt)?;
-    billing::charge(db, &label.tenant, version, &entry)?;
-    if let Kind::Tags { file, .. } = entry.kind {
-        return tags::record(db, version, file, receipt.ends());
+/// Does what a new entry's kind calls for, and gives its bucket's id if it is a version of a key.
+fn record<'a>(
+    db: Db,
+    new: &'a Recording,
+    ids: &mut HashMap<&'a Bucket, i64>,
+) -> Result<Option<i64>> {
+    let Recording { name: Name { bucket, key }, entry, term, .. } = new;
+    let Term { version, ends } = *term;
+    match &entry.kind {
+        Kind::Tags { file, .. } => return tags::record(db, version, *file, ends).map(|()| None),
+        Kind::Part(part) => return uploads::record_part(db, version, *part).map(|()| None),
+        Kind::Abort(upload) => {
+            uploads::record_abort(db, &bucket.tenant, *upload)?;
+            // Like a renewal's, the entry is forgotten when it ends.
+            return renewals::record(db, version, ends, &[]).map(|()| None);
+        }
+        Kind::Renewal(files) => {
+            let paid = files.iter().map(|file| file.paid).max().unwrap_or_default();
+            let period = new.schedule.map_or(paid, |schedule| schedule.period_of(paid));
+            billing::count_renewal(db, &bucket.tenant, period, version, entry)?;
+            return renewals::record(db, version, ends, files).map(|()| None);
+        }
+        Kind::File(_) | Kind::Deletion | Kind::Bucket | Kind::Settings(_) => {}
     }
-    if let Kind::Part(part) = entry.kind {
-        return uploads::record_part(db, version, part);
+    if !ids.contains_key(bucket) {
+        ids.insert(bucket, buckets::id_or_new(db, bucket, entry.modified_ms)?);
     }
-    if let Kind::Abort(upload) = entry.kind {
-        uploads::record_abort(db, &label.tenant, upload)?;
-        // Like a renewal's, the entry is forgotten when it ends.
-        return renewals::record(db, version, receipt.ends(), &[]);
+    if key.is_empty() {
+        buckets::record(db, ids[bucket], *term, entry)?;
+        settings::record(db, bucket, *term, entry)?;
     }
-    if let Kind::Renewal(files) = &entry.kind {
-        let paid = files.iter().map(|file| file.paid).max().unwrap_or_default();
-        let period = schedule.map_or(paid, |schedule| schedule.period_of(paid));
-        billing::count_renewal(db, &label.tenant, period, version, &entry)?;
-        return renewals::record(db, version, receipt.ends(), files);
+    if let Some(upload) = entry.kind.file().and_then(|file| file.upload) {
+        advances::repay(db, &bucket.tenant, entry.charge)?;
+        uploads::record_completion(db, upload, version)?;
     }
-    let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
-    let term = Term { version, ends: receipt.ends() };
-    if label.key.is_empty() {
-        buckets::record(db, id, term, &entry)?;
-        settings::record(db, &Name::of(label).bucket, term, &entry)?;
-    }
-    add_version(db, (id, label.key.as_bytes()), term, &entry)?;
-    let Some(upload) = entry.kind.file().and_then(|file| file.upload) else { return Ok(()) };
-    advances::repay(db, &label.tenant, entry.charge)?;
-    uploads::record_completion(db, upload, version)
+    Ok(Some(ids[bucket]))
 }
 
 /// The newest version decides whether the key is listed, whichever was recorded last. A bucket's own
 /// entries are versions of the empty key, so that its deletion hides its making as a file's would.
-fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
-    let ((bucket, key), Term { version, ends }) = (name, term);
-    let (size_bytes, etag) = match &entry.kind {
-        Kind::File(file) => (file.size_bytes, Some(&file.etag)),
-        Kind::Bucket | Kind::Settings(_) => (0, Some(&String::new())),
-        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) | Kind::Part(_) | Kind::Abort(_) => {
-            (0, None)
+fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
+    let sql = "SELECT column1,
+                   (SELECT -age FROM versions WHERE bucket = column2 AND key = column3 ORDER BY age LIMIT 1)
+               FROM (VALUES {rows}) AS wanted";
+    let keys = new.iter().map(|(bucket, it)| (it.term.version.0, *bucket, it.name.key.as_bytes()));
+    let before = all_rows(db, sql, keys, |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let (before, no_etag) = (BTreeMap::<i64, Option<i64>>::from_iter(before), String::new());
+    let (mut rows, mut listed, mut rented) = (Vec::new(), Vec::new(), Vec::new());
+    for &(bucket, Recording { name, term, entry, .. }) in new {
+        let (key, Term { version, ends }) = (name.key.as_bytes(), *term);
+        let (size_bytes, etag) = match &entry.kind {
+            Kind::File(file) => (file.size_bytes, Some(&file.etag)),
+            Kind::Bucket | Kind::Settings(_) => (0, Some(&no_etag)),
+            _ => (0, None),
+        };
+        rows.push((bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0));
+        match before[&version.0].map(Serial) {
+            Some(newer) if newer > version => {
+                burials::note(db, (bucket, key), newer, Window(0))?;
+                continue;
+            }
+            Some(older) => {
+                burials::note(db, (bucket, key), version, ends)?;
+                dues::stop(db, older)?;
+            }
+            None => {}
         }
-    };
-    let before = versions::newest(db, name)?;
-    let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);
-    run(db, "INSERT INTO versions VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
-    match before {
-        Some((newer, _)) if newer > version => return burials::note(db, name, newer, Window(0)),
-        Some((older, _)) => {
-            burials::note(db, name, version, ends)?;
-            dues::stop(db, older)?;
+        rented.extend(entry.rent.map(|rent| (bucket, *term, rent)));
+        match entry.kind {
+            Kind::File(_) => listed.push((bucket, key, -version.0)),
+            _ => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", (bucket, key))?,
         }
-        None => {}
     }
-    entry.rent.map(|rent| dues::start(db, bucket, term, rent)).transpose()?;
-    let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
-                ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
-    match entry.kind {
-        Kind::File(_) => run(db, list, (bucket, key, -version.0)),
-        _ => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", name),
-    }
+    run_rows(db, "INSERT INTO versions VALUES {rows}", rows)?;
+    let sql = "INSERT INTO objects VALUES {rows} ON CONFLICT (bucket, key) DO UPDATE SET age = excluded.age";
+    run_rows(db, sql, listed)?;
+    dues::start(db, &rented)
 }

@@ -37,6 +37,11 @@ pub(crate) fn next(db: Db) -> Result<Serial> {
     next.map(Serial).ok_or_else(|| CatalogueError::new("its head is missing"))
 }
 
+/// What [`next`] would give with its clock stopped. It counts only after [`raise_to`].
+pub(crate) fn after(last: Serial) -> Serial {
+    Serial(last.0 + 2)
+}
+
 /// Makes every later serial greater than this one.
 pub(crate) fn raise_to(db: Db, serial: Serial) -> Result<()> {
     run(db, "UPDATE head SET serial = ?1 WHERE serial < ?1", (serial.0,))

@@ -68,6 +68,40 @@ pub(crate) fn run(db: Db, sql: &str, params: impl Params) -> Result<()> {
     db.send(sql, &params.values())
 }
 
+/// Like [`run`], for a statement in which `{rows}` stands for a list: `(?1, ?2), (?3, ?4)`.
+pub(crate) fn run_rows(db: Db, sql: &str, rows: impl IntoIterator<Item: Params>) -> Result<()> {
+    in_pieces(sql, rows).try_for_each(|(sql, values)| db.send(&sql, &values))
+}
+
+/// Like [`all`], for such a statement. What it gives is in no order.
+pub(crate) fn all_rows<T>(
+    db: Db,
+    sql: &str,
+    rows: impl IntoIterator<Item: Params>,
+    read: impl FnMut(&Row) -> Result<T>,
+) -> Result<Vec<T>> {
+    let pieces = in_pieces(sql, rows).map(|(sql, values)| db.query(&sql, &values));
+    pieces.collect::<Result<Vec<_>>>()?.iter().flatten().map(read).collect()
+}
+
+/// Lists have only a few lengths, since each length is a statement to prepare.
+fn in_pieces(
+    sql: &str,
+    rows: impl IntoIterator<Item: Params>,
+) -> impl Iterator<Item = (String, Vec<Value>)> {
+    let mut rows = Vec::from_iter(rows.into_iter().map(Params::values)).into_iter();
+    std::iter::from_fn(move || {
+        let length = [64, 16, 4, 1].into_iter().find(|length| *length <= rows.len())?;
+        let (mut list, mut values) = (Vec::new(), Vec::new());
+        for row in rows.by_ref().take(length) {
+            let places = (1..=row.len()).map(|column| format!("?{}", values.len() + column));
+            list.push(format!("({})", Vec::from_iter(places).join(", ")));
+            values.extend(row);
+        }
+        Some((sql.replace("{rows}", &list.join(", ")), values))
+    })
+}
+
 /// Runs a statement, and says whether it changed anything.
 pub(crate) fn changes(db: Db, sql: &str, params: impl Params) -> Result<bool> {
     Ok(db.execute(sql, &params.values())? > 0)

@@ -12,7 +12,7 @@ use super::sql::{self, Connection, Row, Value};
 use super::tally::{self, Note};
 use super::{CatalogueError, Result, pages, schema};
 
-const CACHED_STATEMENTS: usize = 64;
+const CACHED_STATEMENTS: usize = 160;
 /// SQLite has no queue for its lock, so a writer must look often to get a turn.
 const LOCK_PAUSE: Duration = Duration::from_micros(500);
 const LOCK_ATTEMPTS: i32 = 10_000;

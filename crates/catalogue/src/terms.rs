@@ -54,7 +54,7 @@ impl Catalogue {
             }
             set_term(db, key, term)?;
             burials::shorten(db, key, term)?;
-            dues::note_if_undone(db, term.version, Window(0))
+            dues::note_if_undone(db, term.version)
         })
         .await
     }

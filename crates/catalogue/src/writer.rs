@@ -3,6 +3,7 @@
 //! If it loses its connection, it makes [another](super::continuity), learns whether its last
 //! transaction was committed, and otherwise runs it again. So a write that fails was not made.
 
+use std::any::Any;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -20,7 +21,11 @@ pub(crate) const WRITES_PER_COMMIT: usize = 256;
 
 pub(crate) type Job = Box<dyn Work>;
 
-pub(crate) trait Work: Send {
+pub(crate) trait Work: Any + Send {
+    /// Takes over another job's work if it can, and says whether it has.
+    fn absorb(&mut self, _other: &mut dyn Any) -> bool {
+        false
+    }
     /// Makes its change in the open transaction. Only the last attempt counts.
     fn attempt(&mut self, db: Db);
     fn reply(self: Box<Self>, committed: Result<()>);
@@ -55,7 +60,7 @@ pub(crate) fn job<T: Send + 'static>(
     (Box::new(Change { change, outcome: None, reply }), replied)
 }
 
-impl<T: Send, F: Fn(Db) -> Result<T> + Send> Work for Change<T, F> {
+impl<T: Send + 'static, F: Fn(Db) -> Result<T> + Send + 'static> Work for Change<T, F> {
     fn attempt(&mut self, db: Db) {
         self.outcome = Some(all_or_none(db, &self.change));
     }
@@ -115,7 +120,11 @@ impl Writer {
         let db = &*self.db;
         let committed = db.begin_writing().and_then(|()| {
             let waiting = iter::from_fn(|| self.queue.try_recv().ok());
-            jobs.extend(waiting.take(WRITES_PER_COMMIT - jobs.len()));
+            for mut next in waiting.take(WRITES_PER_COMMIT - jobs.len()) {
+                if !jobs.iter_mut().any(|job| job.absorb(&mut *next)) {
+                    jobs.push(next);
+                }
+            }
             jobs.iter_mut().for_each(|job| job.attempt(db));
             match (&mut self.continuity, self.shared.run.get()) {
                 (Some(continuity), Some(&run)) => continuity.commit(db, run),
@@ -156,7 +165,7 @@ fn reply(jobs: impl IntoIterator<Item = Job>, committed: &Result<()>) {
     jobs.into_iter().for_each(|job| job.reply(committed.clone()));
 }
 
-fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {
+pub(crate) fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {
     run(db, "SAVEPOINT one", ())?;
     let outcome = change(db).and_then(|done| changes(db, "RELEASE one", ()).map(|_| done));
     if outcome.is_err() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use metadata::names::Name;
 use protocol::calls::question::Leeway;
 use protocol::{LeaseId, Tick};
@@ -23,6 +23,7 @@ on_both! {
     a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
     gateways_that_move_the_bookmark_at_once_lose_no_sector,
     a_key_that_was_being_written_is_in_doubt_after_a_restart,
+    writes_that_share_statements_keep_their_own_serials_charges_and_failures,
     verifiers_are_unheeded_for_one_grant_and_only_along_our_own_leases,
     what_is_read_back_is_in_doubt_until_the_predecessors_are_outwaited,
 }
@@ -379,4 +380,42 @@ async fn what_is_read_back_is_in_doubt_until_the_predecessors_are_outwaited(site
         catalogue.note_outwaited(LeaseId(lease)).await.unwrap();
         assert_eq!((answers("known").await, answers("new").await), (true, is_ours));
     }
+}
+
+async fn writes_that_share_statements_keep_their_own_serials_charges_and_failures(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.record(free(&receipt(1, "", Kind::Bucket))).await.unwrap();
+    let key = |n: usize| (n % 100).to_string();
+    let put = |n| Intent {
+        adds_file: true,
+        credit: Credits(7 * 150),
+        ..intent(run, &key(n), &n.to_string())
+    };
+    let turns = try_join_all((0..200).map(|n| catalogue.begin(put(n)))).await.unwrap();
+    let going = turns.iter().enumerate().filter(|(_, it)| it.1 == Turn::Go);
+    let going = BTreeMap::from_iter(going.map(|(n, it)| (it.0.0 as usize, key(n))));
+    assert_eq!(going.len(), 150);
+    let (later, turn) = catalogue.begin(put(200)).await.unwrap();
+    assert!(turn == Turn::TooLittleCredit && turns.iter().all(|it| it.0 < later.just_before()));
+
+    let record = |(&version, key): (_, &String)| catalogue.record(receipt(version, key, file()));
+    join_all(going.iter().rev().chain(&going).map(record))
+        .await
+        .into_iter()
+        .for_each(Result::unwrap);
+    let usage = Usage { spent: Credits(7 * 150), bytes: 1500, versions: 150 };
+    assert_eq!(catalogue.usage("lab".into()).await.unwrap(), usage);
+    assert!(catalogue.can_pay("lab".into(), Credits(7), Credits(7 * 151)).await.unwrap());
+    let newest = BTreeMap::from_iter(going.iter().map(|(version, key)| (key, *version as i64)));
+    for (key, version) in &newest {
+        let found = catalogue.version(&bucket().key(*key), None).await.unwrap();
+        assert_eq!(found.unwrap().id.0, *version);
+    }
+    let due = catalogue.due_totals("lab".into()).await.unwrap();
+    assert_eq!(due[0].price, Credits(3 * newest.len() as u64));
+
+    let trap = "CREATE UNIQUE INDEX one_long_key ON versions (bucket) WHERE length(key) > 3";
+    catalogue.db.write(|db| db.batch(trap)).await.unwrap();
+    let keys = BTreeMap::from_iter((2..).zip(["a", "long", "b", "longer", "c"].map(String::from)));
+    assert_eq!(join_all(keys.iter().map(record)).await.iter().flatten().count(), 4);
 }
