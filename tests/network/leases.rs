@@ -11,7 +11,7 @@ use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for, wa
 use tokio::time::timeout;
 
 use crate::gateway_faults::{copy_files, halt_ledger};
-use crate::gateways::first_answer;
+use crate::gateways::{first_answer, s3api_at};
 use crate::s3::{assert_refused, config};
 
 /// The second gateway is left stopped, and with a catalogue of its own.
@@ -252,6 +252,24 @@ async fn a_gateway_answers_on_no_confirmation_that_a_successor_need_not_outwait(
         say.send_replace(too_weak);
         assert!(!answers().await, "{too_weak:?}");
     }
+}
+
+/// None of these needs a receipt, so only the lease can hold its answer back.
+#[tokio::test]
+async fn a_404_a_412_and_a_needless_delete_all_wait_for_the_lease() {
+    let rig = Setup::default().start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    let (verifiers, s3) = (rig.verifiers(), rig.s3());
+    for verifier in &verifiers {
+        verifier.freeze().await;
+    }
+    let mut delete = Box::pin(s3.delete(BUCKET, "absent"));
+    let lock = s3api_at(&rig, 0, &["put-object", "--key=key", "--if-none-match=*"]);
+    let (read, lock, early) =
+        tokio::join!(s3.get(BUCKET, "absent"), lock, timeout(Duration::from_secs(5), &mut delete));
+    assert_refused(read, (503, "ServiceUnavailable"));
+    lock.fails_with("ServiceUnavailable");
+    assert!(!early.is_ok_and(|deleted| deleted.is_ok()), "a delete was answered unconfirmed");
 }
 
 /// Such verifiers say that they were last in step with 2f+1 some time ago.

@@ -44,7 +44,7 @@ use self::context::Handles;
 pub use self::context::Options;
 use self::expiry::Expiry;
 pub use self::failure::{CatchUpError, Failure};
-pub use self::leadership::Leadership;
+pub use self::leadership::{Leadership, LeaseQuestion};
 pub use self::reads::{PublicName, Reads};
 use self::recovery::Recovery;
 pub use self::retention::Retention;

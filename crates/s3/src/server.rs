@@ -14,7 +14,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use net::Seats;
-use objects::{Failure, Store};
+use objects::{Failure, LeaseQuestion, Store};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -59,6 +59,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
+type Admitted<'a> = (&'a (Api, S3Service), Option<Pass>, Option<LeaseQuestion<'a>>);
 type Labels = [(&'static str, String); 2];
 
 /// Accepts connections, and serves S3 on them once it has been opened.
@@ -233,34 +234,59 @@ impl Server {
     }
 
     /// Fails if no such request can be served now, whoever sent it.
-    async fn admit(&self, is_for_writing: bool) -> S3Result<(&(Api, S3Service), Option<Pass>)> {
+    async fn admit(&self, is_for_writing: bool, may_answer_early: bool) -> S3Result<Admitted<'_>> {
         let behind = || Failure::unconfirmed("the gateway is catching up with the network");
         let open = self.open.get().ok_or_else(behind)?;
         let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
         let pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
-        if !self.is_read_only {
-            open.0.store.leadership.confirm_lease().await?;
-        } else if is_for_writing {
-            return Err(errors::read_only());
+        if self.is_read_only {
+            return if is_for_writing { Err(errors::read_only()) } else { Ok((open, pass, None)) };
         }
-        Ok((open, pass))
+        let question = open.0.store.leadership.ask_for_lease().await?;
+        if may_answer_early {
+            question.confirmed().await?;
+        }
+        Ok((open, pass, Some(question)))
     }
 
-    async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
+    async fn route(&self, mut request: Request<Body>) -> S3Result<HttpResponse> {
         if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
             return Ok(lab_page::frame());
         }
         let asks_if_ready = request.uri().path() == READY_PATH;
         let is_for_writing = asks_if_ready || !request.method().is_safe();
-        let ((api, service), _pass) = match self.admit(is_for_writing).await {
+        // An early status is an answer too, so a call that may give one waits for the lease first.
+        let may_answer_early =
+            request.method() == Method::POST || request.headers().contains_key("x-amz-copy-source");
+        if !may_answer_early {
+            request.extensions_mut().remove::<Early>();
+        }
+        let (open, _pass, question) = match self.admit(is_for_writing, may_answer_early).await {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 Box::pin(self.refusals.attribute(request, &self.signatures)).await;
                 return Err(refusal);
             }
         };
+        let (may_write, work) =
+            (!request.method().is_safe(), Box::pin(self.carry_out(open, request)));
+        let Some(question) = question else { return work.await };
+        let has_written = |outcome: &S3Result<HttpResponse>| {
+            outcome.as_ref().is_ok_and(|response| response.status().is_success())
+        };
+        match may_write {
+            true => question.beside_write(work, has_written).await?,
+            false => question.beside_read(work).await?,
+        }
+    }
+
+    async fn carry_out(
+        &self,
+        (api, service): &(Api, S3Service),
+        request: Request<Body>,
+    ) -> S3Result<HttpResponse> {
         let store = &api.store;
-        if asks_if_ready {
+        if request.uri().path() == READY_PATH {
             let why = "an upload would fail now: too few nodes or verifiers, or too little credit";
             let is_ready = store.leadership.is_ready().await?;
             store.writes.check_disks().await?;

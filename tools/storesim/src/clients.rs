@@ -69,13 +69,18 @@ pub(crate) async fn bill(store: Arc<Store>, history: Shared) {
 
 /// `None` if the gateway stopped, and could not say.
 async fn send(store: &Store, write: Write) -> Result<Option<()>, Failure> {
-    store.leadership.confirm_lease().await?;
-    let pending = store.writes.write(write, &Authority::default()).await?;
-    pending.outcome().await.map(|outcome| outcome.map(drop)).transpose()
+    let work = async {
+        let pending = store.writes.write(write, &Authority::default()).await?;
+        pending.outcome().await.map(|outcome| outcome.map(drop)).transpose()
+    };
+    store.leadership.ask_for_lease().await?.beside_write(work, Result::is_ok).await?
 }
 
 async fn read(store: &Store, key: usize) -> Result<Option<WriteId>, Failure> {
-    store.leadership.confirm_lease().await?;
+    store.leadership.ask_for_lease().await?.beside_read(look_up(store, key)).await?
+}
+
+async fn look_up(store: &Store, key: usize) -> Result<Option<WriteId>, Failure> {
     let newest = store.reads.version(&name(key), None).await?;
     let Some(file) = newest.filter(|version| version.file().is_some()) else { return Ok(None) };
     let bytes = store.reads.reader().read(&file.claim, 0..FILE_BYTES);

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use self::leeway::Succession;
 use self::probe::Probe;
 use self::read_lease::Confirmations;
+pub use self::read_lease::LeaseQuestion;
 use crate::context::Handles;
 
 /// This gateway's standing among the others with its key.

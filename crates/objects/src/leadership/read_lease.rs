@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use daemon::lock;
+use futures::future::{FutureExt, join, join_all, try_join};
 use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation};
 use protocol::{Action, Calendar, Window};
 use tokio::sync::{Notify, watch};
@@ -22,8 +23,11 @@ use crate::failure::{CatchUpError, Failure};
 /// How long a request waits for a yes.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// Rounds overlap, so a request waits at most this long for its own to begin.
+const ROUND_SPACING: Duration = Duration::from_millis(20);
+const ROUNDS_AT_ONCE: usize = 8;
 
-/// The verifiers are asked one round at a time, for all the requests that arrived before it began.
+/// The verifiers are asked in rounds, each for all the requests that arrived before it began.
 #[derive(Default)]
 pub(super) struct Confirmations {
     rounds_begun: AtomicU64,
@@ -41,37 +45,107 @@ struct Confirmation {
     said: LeaseConfirmation,
 }
 
+/// A request's question to the verifiers. Its work may run meanwhile, but no answer may go out.
+#[must_use = "no answer is safe until the lease is confirmed"]
+pub struct LeaseQuestion<'a> {
+    leadership: &'a Leadership,
+    too_early: u64,
+    /// By this window, or a later one, the work judges which files have ended.
+    window: Window,
+}
+
+impl LeaseQuestion<'_> {
+    /// For work that has yet to begin.
+    pub async fn confirmed(&self) -> Result<(), Failure> {
+        timeout(PATIENCE, self.leadership.yes_after(self.too_early)).await.map_err(|_| unsure())
+    }
+
+    /// Does a read, and holds its outcome back until the lease is confirmed.
+    pub async fn beside_read<T>(self, read: impl Future<Output = T>) -> Result<T, Failure> {
+        Ok(try_join(read.map(Ok), self.upholds_work()).await?.0)
+    }
+
+    /// The same for a write. Once it `has_written` it cannot be refused, so it waits for as long as
+    /// the confirmation takes.
+    pub async fn beside_write<T>(
+        self,
+        write: impl Future<Output = T>,
+        has_written: impl FnOnce(&T) -> bool,
+    ) -> Result<T, Failure> {
+        let (outcome, upheld) = join(write, self.upholds_work()).await;
+        if !has_written(&outcome) {
+            upheld?;
+        }
+        self.leadership.yes_after(self.too_early).await;
+        Ok(outcome)
+    }
+
+    /// Reads allow for one window that has closed unheard, and a frozen gateway can miss more.
+    async fn upholds_work(&self) -> Result<(), Failure> {
+        self.confirmed().await?;
+        (self.leadership.window() <= self.window.after(1)).then_some(()).ok_or_else(unsure)
+    }
+}
+
+fn unsure() -> Failure {
+    Failure::unconfirmed("the gateway cannot learn from the verifiers that it is up to date")
+}
+
 impl Leadership {
-    /// Waits until what the catalogue says from now on is right for a request that has arrived.
+    /// Waits until what the catalogue says is right for a request that has arrived.
     pub async fn confirm_lease(&self) -> Result<(), Failure> {
-        let Confirmations { rounds_begun, wanted, latest, .. } = &self.confirmations;
-        let (too_early, mut latest) = (rounds_begun.load(Ordering::SeqCst), latest.subscribe());
-        wanted.notify_one();
+        self.ask_for_lease().await?.confirmed().await
+    }
+
+    /// Asks on behalf of a request that has arrived, whose work may then begin. If the verifiers have
+    /// been in trouble, it first waits for their answer, so that a write can still be refused.
+    pub async fn ask_for_lease(&self) -> Result<LeaseQuestion<'_>, Failure> {
+        let too_early = self.confirmations.rounds_begun.load(Ordering::SeqCst);
+        self.confirmations.wanted.notify_one();
+        if !self.were_verifiers_in_step(self.profile.slot() + RETRY_PAUSE) {
+            timeout(PATIENCE, self.yes_after(too_early)).await.map_err(|_| unsure())?;
+        }
+        Ok(LeaseQuestion { leadership: self, too_early, window: self.window() })
+    }
+
+    async fn yes_after(&self, too_early: u64) {
         let covers = |yes: &Option<Confirmation>| yes.is_some_and(|yes| yes.round > too_early);
-        let unsure = |_| {
-            let why = "the gateway cannot learn from the verifiers that it is up to date";
-            Failure::unconfirmed(why)
-        };
-        timeout(PATIENCE, latest.wait_for(covers)).await.map(drop).map_err(unsure)
+        _ = self.confirmations.latest.subscribe().wait_for(covers).await;
     }
 
     /// Asks whenever a request is waiting, and otherwise once in a slot. It never returns.
     pub(crate) async fn keep_confirming(&self) {
-        let Confirmations { rounds_begun, wanted, latest, .. } = &self.confirmations;
-        loop {
-            let round = rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
-            let outcome = self.confirm_once().await;
-            let failed = |error: &_| tracing::warn!(%error, "cannot confirm the lease");
-            if let Ok(Some(said)) = outcome.inspect_err(failed) {
-                if said.currency != Currency::Aged {
-                    *lock(&self.confirmations.in_step_at) = Some(Instant::now());
-                }
-                latest.send_replace(Some(Confirmation { round, at: SystemTime::now(), said }));
+        let (next, wanted) = (tokio::sync::Mutex::new(()), &self.confirmations.wanted);
+        wanted.notify_one();
+        let take_turns = async || {
+            loop {
+                let turn = next.lock().await;
                 _ = timeout(self.profile.slot(), wanted.notified()).await;
-            } else {
-                sleep(RETRY_PAUSE).await;
+                let mut round = Box::pin(self.round());
+                let early = timeout(ROUND_SPACING, &mut round).await;
+                drop(turn);
+                if !(if let Ok(is_yes) = early { is_yes } else { round.await }) {
+                    sleep(RETRY_PAUSE).await;
+                    wanted.notify_one();
+                }
             }
+        };
+        join_all((0..ROUNDS_AT_ONCE).map(|_| take_turns())).await;
+    }
+
+    /// Says whether the verifiers said yes.
+    async fn round(&self) -> bool {
+        let Confirmations { rounds_begun, latest, in_step_at, .. } = &self.confirmations;
+        let round = rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
+        let failed = |error: &_| tracing::warn!(%error, "cannot confirm the lease");
+        let Ok(Some(said)) = self.confirm_once().await.inspect_err(failed) else { return false };
+        if said.currency != Currency::Aged {
+            *lock(in_step_at) = Some(Instant::now());
         }
+        if latest.borrow().is_none_or(|last| last.round < round) {
+            latest.send_replace(Some(Confirmation { round, at: SystemTime::now(), said }));
+        }
+        true
     }
 
     async fn confirm_once(&self) -> Result<Option<LeaseConfirmation>, CatchUpError> {
