@@ -370,6 +370,34 @@ async fn gateways_ride_out_closed_connections_and_restarts_of_postgres_with_a_ve
 }
 
 #[tokio::test]
+async fn a_gateway_that_is_far_from_postgres_says_so() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{UnixListener, UnixStream};
+
+    let (rig, folder) = (pair(true).await, tempfile::tempdir().unwrap());
+    let socket = rig.postgres().unwrap().data_dir().with_file_name(".s.PGSQL.5432");
+    let listener = UnixListener::bind(folder.path().join(socket.file_name().unwrap())).unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut asked, mut answer) = client.into_split();
+            let (mut answered, mut ask) = UnixStream::connect(&socket).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut answered, &mut answer).await });
+            tokio::spawn(async move {
+                let mut bytes = [0; 4096];
+                while let Ok(count @ 1..) = asked.read(&mut bytes).await {
+                    tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+                    _ = ask.write_all(&bytes[..count]).await;
+                }
+            });
+        }
+    });
+    let url = format!("postgresql:///postgres?user=gateway&host={}", folder.path().display());
+    let far = &rig.gateways()[1];
+    far.reconfigure(|config: &mut gateway::Config| config.postgres = Some(url)).await;
+    wait_for("a warning", async || far.log().contains("too far away")).await;
+}
+
+#[tokio::test]
 async fn postgres_may_come_back_old_or_empty_under_running_gateways() {
     let (rig, early, late) = (pair(true).await, random_bytes(1000), random_bytes(100_000));
     let (postgres, clients) = (rig.postgres().unwrap(), [rig.s3_at(0), rig.s3_at(1)]);

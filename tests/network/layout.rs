@@ -8,7 +8,7 @@ use tokio::process::Command;
 
 const ONE_GATEWAY: &str = r#"gateways = ["localhost"]"#;
 /// Each verifier has three, and every other member two.
-const PORTS: u16 = 4 * 3 + 5 * 2;
+const PORTS: u16 = 4 * 3 + 8 * 2;
 
 async fn shell(dir: &Path, script: &str) -> Ran {
     let path =
@@ -49,6 +49,46 @@ async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
         lanternvault status";
     let printed = shell(home.path(), script).await.ok();
     assert!(printed.contains("receipt checked") && printed.contains("west"), "{printed}");
+}
+
+#[tokio::test]
+async fn one_of_four_shards_is_lost_and_rebuilt_while_the_others_are_untouched() {
+    let home = tempfile::tempdir().unwrap();
+    let shards = ["a", "b", "c", "d"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
+    lay_out(home.path(), "localhost", &shards.concat()).await;
+    let script = r#"
+        trap 'kill $(cat net/*/pid)' EXIT
+        at() ( . net/shards/$1/env; shift; lanternvault "$@" )
+        sh net/hosts/localhost.sh
+        lanternvault layout open machines.toml --dir net
+        for shard in a b c d; do echo $shard > $shard; at $shard put $shard s3://lab/file; done
+        kill -9 $(cat net/gateway-0/pid)
+        for shard in b c d; do at $shard put $shard s3://lab/later; done
+        rm -r net/gateway-0/data
+        grep gateway-0 net/hosts/localhost.sh | sh
+        lanternvault layout open machines.toml --dir net
+        for shard in a b c d; do at $shard get s3://lab/file got-$shard; cmp got-$shard $shard; done
+        test $(cat net/gateway-[123]/log | grep -c 'caught up') = 3"#;
+    shell(home.path(), script).await.ok();
+}
+
+#[tokio::test]
+async fn shards_that_cannot_work_are_refused() {
+    let home = tempfile::tempdir().unwrap();
+    let on_one_database = r#"shards.a = { gateways = ["a.invalid"], postgres = "host=db.invalid" }
+        shards.b = { gateways = ["b.invalid"], postgres = "host=db.invalid" }"#;
+    for (shards, why) in [
+        (r#"shards.a.gateways = ["one.invalid", "two.invalid"]"#, "need `postgres`"),
+        (r#"shards."../a".gateways = ["localhost"]"#, "name it with letters"),
+        ("shards.a.gateways = []", "at least one machine"),
+        (on_one_database, "a database of its own"),
+    ] {
+        list_machines(home.path(), "localhost", shards);
+        shell(home.path(), "lanternvault layout write machines.toml --dir net")
+            .await
+            .fails_with(why);
+        assert!(!home.path().join("net").exists());
+    }
 }
 
 #[tokio::test]

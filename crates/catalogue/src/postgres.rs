@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daemon::SideRuntime;
 use futures::future::{join, join_all};
@@ -22,6 +22,8 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For a start or a migration. The server would otherwise go on waiting, and keep our locks, after we had hung up.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '5s'";
+/// Writers take turns, and a turn lasts about ten round trips.
+const TOO_FAR: Duration = Duration::from_millis(2);
 const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
 /// A gateway that stops while it has the turn to write loses it. And every statement is meant to
@@ -86,7 +88,26 @@ impl Postgres {
         if exists(&db, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
             tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
         }
+        db.warn_if_far()?;
         counts::check(&db, |more| db.timeout.set(TIMEOUT + more)).map(|()| db)
+    }
+
+    /// The quickest of a few round trips shows the distance, however busy either side is.
+    fn warn_if_far(&self) -> Result<()> {
+        let mut quickest = Duration::MAX;
+        for _ in 0..10 {
+            let began = Instant::now();
+            self.batch("SELECT 1")?;
+            quickest = quickest.min(began.elapsed());
+        }
+        if quickest > TOO_FAR {
+            tracing::warn!(
+                round_trip = ?quickest,
+                "PostgreSQL is too far away, so this gateway slows the writes of all that share it. \
+                 Move it to the database's site, or give its site a shard of its own"
+            );
+        }
+        Ok(())
     }
 
     pub(crate) fn create(&self, schema: &str, version: i64) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::output::Output;
 
 /// Writes `env`, and then `devnet.json`, which is what programs wait for.
 pub(super) fn ready(plan: &Plan, processes: &Processes, out: Output) -> Result<()> {
-    write_text(&plan.env_file(), &env(plan)?)?;
+    write_envs(plan)?;
     let described = processes.started().iter().map(|(member, pid)| describe(member, *pid));
     let gateways = plan.members_in(Role::Gateway);
     let description = json!({
@@ -61,8 +61,17 @@ fn seconds(time: std::time::Duration) -> Value {
     if time.subsec_nanos() == 0 { time.as_secs().into() } else { time.as_secs_f64().into() }
 }
 
-pub(super) fn env(plan: &Plan) -> Result<String> {
-    let tenants = Tenants::read(&plan.tenants_file())?;
+/// Writes each shard's `env`, and the network's, which is that of the first.
+pub(super) fn write_envs(plan: &Plan) -> Result<()> {
+    let gateways = plan.first_gateways();
+    for gateway in gateways.iter().filter(|gateway| gateway.shard.dir != plan.dir) {
+        write_text(&gateway.shard.env_file(), &env(plan, gateway)?)?;
+    }
+    write_text(&plan.env_file(), &env(plan, &gateways[0])?)
+}
+
+fn env(plan: &Plan, gateway: &Member) -> Result<String> {
+    let tenants = Tenants::read(&gateway.shard.tenants_file())?;
     let is_unlimited = |id: &&str| tenants.scope_of(id).is_some_and(gateway::Scope::is_unlimited);
     let mut ids = tenants.keys_of(TENANT).filter(is_unlimited);
     let key = ids.find_map(|id| Some((id, tenants.owner_of(id)?.1.expose())));
@@ -71,7 +80,6 @@ pub(super) fn env(plan: &Plan) -> Result<String> {
             "`{TENANT}` has no access key: run `lanternvault gateway tenant issue-key {TENANT}`"
         )
     })?;
-    let gateway = &plan.members_in(Role::Gateway)[0];
     let variables = [
         ("AWS_ENDPOINT_URL", gateway.s3_endpoint()),
         ("AWS_ACCESS_KEY_ID", id.into()),
@@ -79,7 +87,7 @@ pub(super) fn env(plan: &Plan) -> Result<String> {
         ("AWS_REGION", "us-east-1".into()),
         ("AWS_DEFAULT_REGION", "us-east-1".into()),
         ("LANTERNVAULT_NETWORK", for_shell(&plan.network_file())),
-        ("LANTERNVAULT_RECEIPTS", for_shell(&plan.dir.join("receipts"))),
+        ("LANTERNVAULT_RECEIPTS", for_shell(&gateway.shard.dir.join("receipts"))),
         ("LANTERNVAULT_KEY", for_shell(&plan.treasury_key_file())),
         ("LANTERNVAULT_GATEWAY", for_shell(&gateway.config_file())),
     ];

@@ -36,7 +36,8 @@ fn make_keys(plan: &Plan) -> Result<()> {
         daemon::create_key(&file)?;
     }
     let gateways = plan.members_in(Role::Gateway);
-    if let (Some(_), [first, others @ ..]) = (&plan.shared_dir, &gateways[..]) {
+    for sharing in gateways.chunk_by(|a, b| a.shard.is_shared && a.shard == b.shard) {
+        let (first, others) = (&sharing[0], &sharing[1..]);
         let key = std::fs::read(first.key_file())?;
         others.iter().try_for_each(|other| daemon::write_atomically(&other.key_file(), &key))?;
     }
@@ -55,12 +56,12 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
     gateway::Config {
         key_file: member.key_file(),
         network_file: plan.network_file(),
-        tenants_file: plan.tenants_file(),
+        tenants_file: member.shard.tenants_file(),
         data_dir: member.data_dir(),
-        shared_dir: plan.shared_dir.clone(),
-        postgres: plan.postgres.clone(),
-        postgres_ca_file: plan.postgres_ca_file.clone(),
-        access_log_dir: Some(plan.tenants_file().with_file_name("access-log")),
+        shared_dir: member.shard.shared_dir(),
+        postgres: member.shard.postgres.clone(),
+        postgres_ca_file: member.shard.postgres_ca_file.clone(),
+        access_log_dir: Some(member.shard.tenants_file().with_file_name("access-log")),
         access_log_bytes: None,
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),

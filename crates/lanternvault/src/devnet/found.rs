@@ -57,10 +57,13 @@ pub(super) fn treasury(plan: &Plan) -> Result<Network> {
     Ok(Network::open(&plan.network_file(), &key)?)
 }
 
-/// Gives the gateways a tenant, with ample credit.
+/// Gives each shard a tenant, with ample credit.
 pub(super) fn add_first_tenant(plan: &Plan) -> Result<()> {
-    if Tenants::read(&plan.tenants_file())?.names().all(|name| name != TENANT) {
-        Tenants::edit(&plan.tenants_file(), |tenants| tenants.enrol(TENANT, AMPLE))?;
+    for Member { shard, .. } in plan.first_gateways() {
+        fs::create_dir_all(&shard.dir).with_context(|| shard.dir.display().to_string())?;
+        if Tenants::read(&shard.tenants_file())?.names().all(|name| name != TENANT) {
+            Tenants::edit(&shard.tenants_file(), |tenants| tenants.enrol(TENANT, AMPLE))?;
+        }
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A devnet's files, for machines apart. Whoever lays them out sees every key, so this is for a
 //! network with one owner. It runs nothing on those machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
@@ -17,10 +17,11 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use super::announce::{env, for_shell};
+use super::announce::{for_shell, write_envs};
 use super::member::{Member, Role};
 use super::plan::Plan;
 use super::ports::Claim;
+use super::shard::Shard;
 use super::{POLL_PAUSE, START_TIMEOUT, configure, found, pads};
 use crate::options::{ASK_TIMEOUT, find_profile, warn_if_insecure, write_text};
 use crate::output::Output;
@@ -52,6 +53,11 @@ struct Machines {
     /// The cores of a machine that has several nodes, to be divided among them. By default, as many
     /// as this machine has.
     cores: Option<NonZeroUsize>,
+    /// By name. Each has its own key, catalogue and tenants.
+    #[serde(default)]
+    shards: BTreeMap<String, ShardMachines>,
+    /// Those that are in no shard. They all have the same tenants.
+    #[serde(default)]
     gateways: Vec<Host>,
     /// With the URL of an empty PostgreSQL database, the gateways have one key and one catalogue.
     // Off by default, since it needs a server and a shared folder. Set it if every gateway must
@@ -63,6 +69,14 @@ struct Machines {
     verifiers: Vec<VerifierMachines>,
     /// By region.
     nodes: BTreeMap<String, Vec<Host>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShardMachines {
+    gateways: Vec<Host>,
+    postgres: Option<String>,
+    postgres_ca_file: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -110,6 +124,7 @@ impl Place {
             profile,
             base_port,
             cores,
+            shards,
             gateways,
             postgres,
             postgres_ca_file,
@@ -117,15 +132,19 @@ impl Place {
             nodes,
         } = daemon::read_config(&self.machines)?;
         Committee::check_size(verifiers.len()).context("`verifiers`")?;
-        ensure!(!gateways.is_empty(), "list at least one machine under `gateways`");
+        ensure!(gateways.len() + shards.len() > 0, "list at least one machine under `gateways`");
         ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
-        let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port.get());
+        let mut plan = Plan::new(self.dir.clone(), find_profile(&profile)?, base_port.get());
         plan.cores = cores.unwrap_or(plan.cores);
-        plan.shared_dir = postgres.as_ref().map(|_| plan.dir.join("catalogue"));
-        plan.postgres = postgres;
-        plan.postgres_ca_file = postgres_ca_file;
-        for Host(host) in gateways {
-            plan.add(Role::Gateway, Some(host));
+        ShardMachines { gateways, postgres, postgres_ca_file }.add_to(
+            &mut plan,
+            self.dir.clone(),
+            false,
+        )?;
+        for (name, shard) in shards {
+            shard.check(&name).with_context(|| format!("the shard `{name}`"))?;
+            let is_shared = shard.gateways.len() > 1;
+            shard.add_to(&mut plan, self.dir.join("shards").join(name), is_shared)?;
         }
         for VerifierMachines { host: Host(host), decoders } in verifiers {
             let key_file = plan.add(Role::Verifier, Some(host)).key_file();
@@ -144,6 +163,34 @@ impl Place {
     }
 }
 
+impl ShardMachines {
+    fn check(&self, name: &str) -> Result<()> {
+        let is_plain = name.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it));
+        ensure!(is_plain && !name.is_empty(), "name it with letters, digits, `-` and `_`");
+        let hosts = BTreeSet::from_iter(self.gateways.iter().map(|Host(host)| host));
+        ensure!(!hosts.is_empty(), "list at least one machine under its `gateways`");
+        ensure!(
+            hosts.len() == 1 || self.postgres.is_some(),
+            "gateways on several machines need `postgres`, or else a shard each"
+        );
+        Ok(())
+    }
+
+    fn add_to(self, plan: &mut Plan, dir: PathBuf, is_shared: bool) -> Result<()> {
+        let Self { gateways, postgres, postgres_ca_file } = self;
+        ensure!(
+            postgres.is_none() || plan.members().iter().all(|it| it.shard.postgres != postgres),
+            "two shards have the same `postgres`: give each a database of its own"
+        );
+        let shard =
+            Shard { dir, is_shared: is_shared || postgres.is_some(), postgres, postgres_ca_file };
+        for Host(host) in gateways {
+            plan.add(Role::Gateway, Some(host)).shard = shard.clone();
+        }
+        Ok(())
+    }
+}
+
 async fn write(plan: &Plan, out: Output) -> Result<()> {
     let dir = plan.dir.display();
     ensure!(!plan.dir.exists(), "{dir} exists, and keys are never replaced: pass another --dir");
@@ -151,7 +198,7 @@ async fn write(plan: &Plan, out: Output) -> Result<()> {
     configure::write_missing(plan)?;
     found::write_genesis(plan, hold_ceremony_here(plan).await?)?;
     found::add_first_tenant(plan)?;
-    write_text(&plan.env_file(), &env(plan)?)?;
+    write_envs(plan)?;
     let endpoints: String =
         plan.members_in(Role::Gateway).iter().map(|it| it.s3_endpoint() + "\n").collect();
     write_text(&plan.dir.join("endpoints"), &endpoints)?;
@@ -196,9 +243,8 @@ fn write_host(plan: &Plan, host: &str, members: &[Member]) -> Result<()> {
         script +=
             &format!("nohup lanternvault {} >/dev/null 2>&1 &\n", Vec::from_iter(words).join(" "));
     }
-    if members.iter().any(|member| member.role == Role::Gateway) {
-        files.push(plan.tenants_file());
-    }
+    let gateways = members.iter().filter(|member| member.role == Role::Gateway);
+    files.extend(BTreeSet::from_iter(gateways.map(|gateway| gateway.shard.tenants_file())));
     write_text(&beside("sh"), &script)?;
     let lines: String = files.iter().map(|file| format!("{}\n", file.display())).collect();
     write_text(&beside("files"), &lines)

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use protocol::{Peer, PublicKey};
 
+use super::shard::Shard;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
     Gateway,
@@ -26,6 +28,8 @@ pub(super) struct Member {
     pub(super) first_port: u16,
     /// The key file of a decoder's verifier.
     pub(super) works_for: Option<PathBuf>,
+    /// Only a gateway's means anything.
+    pub(super) shard: Shard,
 }
 
 impl Role {

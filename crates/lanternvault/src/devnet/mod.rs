@@ -13,6 +13,7 @@ mod plan;
 mod ports;
 mod processes;
 mod shape;
+mod shard;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

@@ -6,14 +6,11 @@ use std::path::PathBuf;
 use protocol::Profile;
 
 use super::member::{Member, Role};
+use super::shard::Shard;
 
 pub(super) struct Plan {
     pub(super) dir: PathBuf,
     pub(super) profile: Profile,
-    /// If there is one, the gateways have one key and one catalogue.
-    pub(super) shared_dir: Option<PathBuf>,
-    pub(super) postgres: Option<String>,
-    pub(super) postgres_ca_file: Option<PathBuf>,
     pub(super) read_cache_bytes: Option<usize>,
     /// The cores of each machine that several nodes share.
     pub(super) cores: NonZeroUsize,
@@ -24,17 +21,7 @@ pub(super) struct Plan {
 impl Plan {
     pub(super) fn new(dir: PathBuf, profile: Profile, base_port: u16) -> Self {
         let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self {
-            dir,
-            profile,
-            shared_dir: None,
-            postgres: None,
-            postgres_ca_file: None,
-            read_cache_bytes: None,
-            cores,
-            base_port,
-            members: Vec::new(),
-        }
+        Self { dir, profile, read_cache_bytes: None, cores, base_port, members: Vec::new() }
     }
 
     /// Adds a member, on the next ports of its machine.
@@ -43,8 +30,16 @@ impl Plan {
         let neighbours = self.members.iter().filter(|member| member.host == host);
         let first_port =
             neighbours.map(|member| member.role.ports()).fold(self.base_port, u16::saturating_add);
-        let region = String::new();
-        self.members.push_mut(Member { role, region, dir, host, first_port, works_for: None })
+        let (region, shard) = (String::new(), Shard::at(self.dir.clone()));
+        self.members.push_mut(Member {
+            role,
+            region,
+            dir,
+            host,
+            first_port,
+            works_for: None,
+            shard,
+        })
     }
 
     pub(super) fn members(&self) -> Vec<Member> {
@@ -63,9 +58,11 @@ impl Plan {
         self.dir.join("treasury.key")
     }
 
-    /// All the gateways share it, so that one access key opens each.
-    pub(super) fn tenants_file(&self) -> PathBuf {
-        self.dir.join("tenants.toml")
+    /// The first gateway of each shard.
+    pub(super) fn first_gateways(&self) -> Vec<Member> {
+        let mut gateways = self.members_in(Role::Gateway);
+        gateways.dedup_by(|a, b| a.shard == b.shard);
+        gateways
     }
 
     pub(super) fn env_file(&self) -> PathBuf {

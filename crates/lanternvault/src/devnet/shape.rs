@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::member::Role;
 use super::plan::Plan;
 use super::ports::{self, Claim};
+use super::shard::Shard;
 use crate::options::{find_profile, read_json, write_json};
 use crate::output::{count, note};
 
@@ -128,14 +129,15 @@ impl Settled {
     /// Gateways first, so that the base port is an S3 endpoint.
     pub(super) fn plan(&self) -> Plan {
         let mut plan = Plan::new(self.dir.clone(), self.profile.clone(), self.base_port);
-        if self.gateways > 1 || self.postgres.is_some() {
-            plan.shared_dir = Some(self.dir.join("catalogue"));
-            plan.postgres.clone_from(&self.postgres);
-        }
+        let is_shared = self.gateways > 1 || self.postgres.is_some();
+        let shard =
+            Shard { is_shared, postgres: self.postgres.clone(), ..Shard::at(self.dir.clone()) };
         plan.read_cache_bytes = self.read_cache_mib.map(|mib| usize::from(mib) << 20);
         for (role, count) in self.counts() {
             for index in 0..count {
-                plan.add(role, None).region = format!("region-{}", index % self.regions);
+                let member = plan.add(role, None);
+                member.shard = shard.clone();
+                member.region = format!("region-{}", index % self.regions);
             }
         }
         plan
