@@ -23,6 +23,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md) ·
 [one schema and one migration](catalogue-schema.md) · [its crates and parts](gateway-crates.md) · [differences from S3](differences-from-s3.md)
+[uploads that share statements](grouped-writes.md) · [the lease beside the work](lease-beside-the-work.md)
 
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md) ·
 [checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
