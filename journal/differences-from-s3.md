@@ -45,11 +45,15 @@ We considered hiding the key and still reporting an error, which would let that 
 
 ## What was left as it is
 
-- A bucket can be deleted while it has hidden versions, which S3 refuses. To refuse would keep any bucket that was ever used for a whole term.
-- A `+` in a path is a plus. Amazon reads a space, but links that labs have published would then name other files.
+- A bucket can be deleted while it has hidden versions, which S3 refuses. To refuse would keep any bucket that was ever used for a whole term. S3 refuses so that no version is destroyed, and here none is. b1aef5fb promised this behaviour, and `aws s3 rb --force` needs it.
+- A `+` in a path is a plus. Amazon reads a space, but links that labs have published would then name other files. A signed request that means the space is refused, since its signature covers the name, so only a hand-written unsigned link can differ.
 - `x-amz-server-side-encryption: AES256` and other storage classes are refused, since to accept them would say what is not so.
 - `GetBucketLocation` says `us-east-1` where S3 says nothing, and a public ACL lists its public grant first. We kept both for ceph's cases.
-- Listings have no `ChecksumAlgorithm`, which would take a look at each file's claim.
+
+## Checksums in listings
+
+S3 lists each file's `ChecksumAlgorithm` and `ChecksumType`, and to leave them out says that it has no checksum. They were only in the file's claim, which grows with the file, so a page of a thousand large files could not afford to read them.
+They now have a column beside the ETag, which the migration fills from the claims. That makes the migration read every claim once.
 
 ## `/_ready` on a full disk
 

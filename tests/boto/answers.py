@@ -12,6 +12,7 @@ from xml.etree import ElementTree
 from lab import ENDPOINT, MIB, Lab, b64, crc32, md5, signed
 
 DATA = b"0123456789"
+LISTED = "LastModified ETag ChecksumAlgorithm ChecksumType Size Owner StorageClass"
 
 
 class Answer(NamedTuple):
@@ -110,7 +111,7 @@ class Documents(Bare):
         entries = [(it.tag, it.findtext("VersionId")) for it in listing.inside() if len(it)]
         kinds = ["Version", "DeleteMarker", "Version"] * 2
         self.assertEqual(entries, list(zip(kinds, made["a"][::-1] + made["b"][::-1], strict=True)))
-        self.assertEqual(listing.order("Version"), "Key VersionId IsLatest LastModified ETag Size Owner StorageClass")
+        self.assertEqual(listing.order("Version"), f"Key VersionId IsLatest {LISTED}")
         self.assertEqual(listing.order("DeleteMarker"), "Key VersionId IsLatest LastModified Owner")
 
     def test_a_listing_says_what_it_is_before_its_entries(self) -> None:
@@ -127,7 +128,7 @@ class Documents(Bare):
             self.assertEqual(listing.order(), f"{head} EncodingType IsTruncated {entry} CommonPrefixes")
         self.assertEqual(listing.order("Upload"), "Key UploadId Initiator Owner StorageClass Initiated")
         listing = self.ask("GET", "")
-        self.assertEqual(listing.order("Contents"), "Key LastModified ETag Size Owner StorageClass")
+        self.assertEqual(listing.order("Contents"), f"Key {LISTED}")
         self.assertEqual(listing.order("Contents/Owner"), "ID DisplayName")
         self.assertIn(f"<ETag>&quot;{md5(DATA)}&quot;</ETag>".encode(), listing.body)
 
@@ -153,6 +154,18 @@ class Documents(Bare):
 
 
 class Checksums(Bare):
+    def test_listings_name_each_checksum_s_algorithm_and_type(self) -> None:
+        self.put("a", DATA, ChecksumAlgorithm="SHA1")
+        self.ask("PUT", "/b", body=DATA)
+        upload = self.call("create_multipart_upload", "c", ChecksumAlgorithm="SHA256")["UploadId"]
+        [begun] = self.call("list_multipart_uploads")["Uploads"]
+        self.assertEqual((begun.get("ChecksumAlgorithm"), begun.get("ChecksumType")), ("SHA256", "COMPOSITE"))
+        part = {"PartNumber": 1, "ETag": self.ask("PUT", f"/c?partNumber=1&uploadId={upload}", body=DATA).headers["ETag"]}
+        self.call("complete_multipart_upload", "c", UploadId=upload, MultipartUpload={"Parts": [part]})
+        for listing, entries in [("objects", "Contents"), ("objects_v2", "Contents"), ("object_versions", "Versions")]:
+            listed = [(it.get("ChecksumAlgorithm"), it.get("ChecksumType")) for it in self.call(f"list_{listing}")[entries]]
+            self.assertEqual(listed, [(["SHA1"], "FULL_OBJECT"), (None, None), (["SHA256"], "COMPOSITE")])
+
     def test_a_copy_gets_the_checksum_that_it_asks_for(self) -> None:
         parts = [os.urandom(5 * MIB), DATA]
         whole = b"".join(parts)

@@ -22,6 +22,21 @@ class Names(Bare):
                 copy = self.ask("PUT", f"/copy{query}", {"x-amz-copy-source": f"/{self.bucket}/{spelled}"})
                 self.assertIn(md5(key.encode()).encode(), copy.body, spelled)
 
+    def test_a_plus_in_a_path_never_names_another_file_than_the_one_that_was_signed_for(self) -> None:
+        at_once(lambda key: self.put(key, key.encode()), ["a b", "a+b"])
+        self.assertEqual(self.ask("GET", "/a+b").body, b"a+b")
+        for method, operation in [("GET", "get_object"), ("DELETE", "delete_object")]:
+            url = self.s3.generate_presigned_url(operation, {"Bucket": self.bucket, "Key": "a b"})
+            self.assertEqual(send(method, url.replace("a%20b", "a+b")), (403, "SignatureDoesNotMatch"))
+        self.assertEqual(self.keys(), ["a b", "a+b"])
+
+    def test_deleting_a_bucket_destroys_no_version_and_revives_no_file(self) -> None:
+        version = self.put("f", DATA)["VersionId"]
+        self.call("delete_object", "f")
+        self.call("delete_bucket")
+        self.call("create_bucket")
+        self.assertEqual((self.keys(), self.ask("GET", f"/f?versionId={version}").body), ([], DATA))
+
     def test_a_document_may_give_any_character_as_a_reference(self) -> None:
         at_once(self.put, ["🧬\x01", "&#129516;", "f"])
         tags = b"<Tagging><TagSet><Tag><Key>a</Key><Value>&#x1F9EC;&#60;</Value></Tag></TagSet></Tagging>"

@@ -1,25 +1,27 @@
 //! Listing objects, versions and uploads, with one seek for each page and each folder.
 
+use metadata::checksum::Scheme;
 use metadata::names::{Bucket, Serial};
 use protocol::Window;
 
-use super::sql::{Db, Row, all};
-use super::{Catalogue, Result, Term, buckets};
+use super::sql::{Db, Row, Value, all};
+use super::{Catalogue, Plan, Result, Term, buckets, schema};
 
-/// In each of these, `?2` and `?3` are the key and the rank to start after. The columns are the
-/// key, the serial, the time, the size, the etag, whether it is the newest, the rank, and the end.
+/// In each of these, `?2` and `?3` are the key and the rank to start after. The columns are whether
+/// it is the newest, the serial, the key, the rank, the time, the size, the etag, the end, and the
+/// kind of checksum, which an upload has in its plan.
 pub(crate) const OBJECTS: &str = "
-    SELECT o.key, -o.age, modified_ms, size_bytes, etag, TRUE, o.age, ends
+    SELECT TRUE, -o.age, o.key, o.age, modified_ms, size_bytes, etag, ends, checksum
     FROM objects AS o CROSS JOIN versions AS v
     WHERE o.bucket = ?1 AND o.key >= ?2 AND (o.key > ?2 OR o.age > ?3)
         AND v.bucket = ?1 AND v.key = o.key AND v.age = o.age
     ORDER BY o.key LIMIT ?4";
 pub(crate) const VERSIONS: &str = "
-    SELECT key, -age, modified_ms, size_bytes, etag,
-        age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key), age, ends
+    SELECT age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key),
+        -age, key, age, modified_ms, size_bytes, etag, ends, checksum
     FROM versions AS this WHERE bucket = ?1 AND (key, age) > (?2, ?3) ORDER BY key, age LIMIT ?4";
 pub(crate) const UPLOADS: &str = "
-    SELECT key, id, started_ms, size_bytes, NULL, FALSE, id, NULL
+    SELECT FALSE, id, key, id, started_ms, size_bytes, NULL, NULL, plan
     FROM uploads WHERE bucket = ?1 AND (key, id) > (?2, ?3) ORDER BY key, id LIMIT ?4";
 
 /// The most on one page.
@@ -63,6 +65,7 @@ pub struct Listed {
     pub newest: bool,
     /// Uploads have none.
     pub ends: Option<Window>,
+    pub checksum: Option<Scheme>,
 }
 
 impl Catalogue {
@@ -88,6 +91,9 @@ impl Catalogue {
 }
 
 fn list(db: Db, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Page> {
+    // A read-only gateway serves a catalogue that has not been migrated, and lacks this column.
+    let column = if db.schema_version()? == schema::VERSION { "checksum" } else { "NULL" };
+    let sql = &sql.replace("checksum", column);
     let bucket = buckets::id(db, &query.bucket)?;
     // The empty key has the bucket's own entries.
     let after_rank = after_rank.filter(|_| !query.after.is_empty());
@@ -143,14 +149,21 @@ impl Query {
 }
 
 fn listed(row: &Row) -> Result<(Listed, i64)> {
-    let listed = Listed {
-        key: String::from_utf8_lossy(&row.get::<Vec<u8>>(0)?).into_owned(),
-        serial: Serial(row.get(1)?),
-        modified_ms: row.get(2)?,
-        size_bytes: row.get(3)?,
-        etag: row.get(4)?,
-        newest: row.get(5)?,
-        ends: row.get(7)?,
+    let (rank, ends): (i64, Option<Window>) = (row.get(3)?, row.get(7)?);
+    let checksum = match (row.values.get(8), ends) {
+        (None | Some(Value::Null), _) => None,
+        (_, Some(_)) => row.decode(8)?,
+        (_, None) => row.decode::<Plan>(8)?.scheme,
     };
-    Ok((listed, row.get(6)?))
+    let listed = Listed {
+        key: String::from_utf8_lossy(&row.get::<Vec<u8>>(2)?).into_owned(),
+        serial: Serial(row.get(1)?),
+        modified_ms: row.get(4)?,
+        size_bytes: row.get(5)?,
+        etag: row.get(6)?,
+        newest: row.get(0)?,
+        ends,
+        checksum,
+    };
+    Ok((listed, rank))
 }

@@ -229,7 +229,8 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
             Kind::Bucket | Kind::Settings(_) => (0, Some(&no_etag)),
             _ => (0, None),
         };
-        rows.push((bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0));
+        let checksum = encoded(&versions::checksum_column(entry));
+        rows.push((bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0, checksum));
         match before[&version.0].map(Serial) {
             Some(newer) if newer > version => {
                 burials::note(db, (bucket, key), newer, Window(0))?;

@@ -2,7 +2,7 @@
 //!
 //! Opening a catalogue never migrates it. A gateway that will write asks for that once the ledger
 //! has answered, so an upgrade that is abandoned before then leaves the catalogue as it was. The
-//! migration adds only columns that no request reads, so a read-only gateway serves either schema.
+//! migration adds only columns that no request needs, so a read-only gateway serves either schema.
 
 use protocol::Tick;
 
@@ -64,7 +64,7 @@ fn migrate(db: Db, now: Tick) -> Result<()> {
         db.empty(&Vec::from_iter(derived.filter(|table| !KEPT_BY_A_REBUILD.contains(table))))?;
         db.batch(RESET_FOR_A_REBUILD)?;
     }
-    Ok(())
+    super::versions::fill_checksum_column(db)
 }
 
 /// Fails unless this release can open a schema of this version.

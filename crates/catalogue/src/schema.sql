@@ -71,7 +71,9 @@ CREATE TABLE versions (
     size_bytes INTEGER NOT NULL,
     etag TEXT,
     ends INTEGER NOT NULL DEFAULT 0,
-    PRIMARY KEY (bucket, key, age) /*+ INCLUDE (modified_ms, size_bytes, etag, ends) */
+    -- The kind of a file's checksum, if it has one.
+    checksum BLOB,
+    PRIMARY KEY (bucket, key, age) /*+ INCLUDE (modified_ms, size_bytes, etag, ends, checksum) */
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX versions_by_end ON versions (ends, age DESC);
 

@@ -25,3 +25,9 @@ DROP FUNCTION mark_lost_entries, mark_undone_entries, mark_refusals, mark_past_b
 DELETE FROM marks WHERE to_regclass(name) IS NULL;
 DELETE FROM row_counts WHERE name <> '' AND to_regclass(name) IS NULL;
 */
+
+ALTER TABLE versions ADD COLUMN checksum BLOB;
+/*+
+ALTER TABLE versions DROP CONSTRAINT versions_pkey,
+    ADD PRIMARY KEY (bucket, key, age) INCLUDE (modified_ms, size_bytes, etag, ends, checksum);
+*/

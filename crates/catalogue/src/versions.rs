@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use metadata::checksum::Scheme;
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind, Metadata};
 use protocol::{
     CertificateId, Certified, Claim, Contents, DeletionId, Receipt, Saved, SectorId, Window,
 };
 
-use super::sql::{Db, Row, all, decoded, exists, first};
+use super::sql::{Db, Row, all, decoded, encoded, exists, first, run};
 use super::{Catalogue, CatalogueError, Result, buckets};
 
 /// A bucket's short name, and a key in it.
@@ -168,6 +169,35 @@ pub(crate) fn history(db: Db, name: &Name, ages: (i64, i64), limit: i64) -> Resu
                WHERE bucket = ?1 AND key = ?2 AND age BETWEEN ?3 AND ?4 ORDER BY age LIMIT ?5";
     let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), ages.0, ages.1, limit);
     all(db, sql, params, term)
+}
+
+/// The kind of a file's checksum, which listings show. Its claim may be too long for them to read.
+pub(crate) fn checksum_column(entry: &Metadata) -> Option<Scheme> {
+    Some(entry.kind.file()?.checksum.as_ref()?.scheme())
+}
+
+/// Fills in that column for the files that were recorded before there was one.
+pub(crate) fn fill_checksum_column(db: Db) -> Result<()> {
+    let page = "SELECT bucket, key, age, (SELECT claim FROM claims WHERE version = -age)
+                FROM versions WHERE (bucket, key, age) > (?1, ?2, ?3)
+                ORDER BY bucket, key, age LIMIT 64";
+    let set = "UPDATE versions SET checksum = ?4 WHERE bucket = ?1 AND key = ?2 AND age = ?3";
+    let mut last = (0_i64, Vec::<u8>::new(), 0_i64);
+    loop {
+        let rows = db.query(page, &[last.0.into(), last.1[..].into(), last.2.into()])?;
+        for row in &rows {
+            last = (row.get(0)?, row.get(1)?, row.get(2)?);
+            // A claim that has rotted fails its own file's reads, and must not stop an upgrade.
+            let entry =
+                row.decode::<Claim>(3).ok().and_then(|it| Metadata::of(&it.entry.label).ok());
+            if let checksum @ Some(_) = entry.as_ref().and_then(checksum_column) {
+                run(db, set, (last.0, &last.1[..], last.2, encoded(&checksum)))?;
+            }
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+    }
 }
 
 pub(crate) fn term(row: &Row) -> Result<Term> {

@@ -24,7 +24,9 @@ fn order(parent: &str) -> &'static str {
             "Name Prefix KeyMarker VersionIdMarker NextKeyMarker NextVersionIdMarker MaxKeys \
              Delimiter EncodingType IsTruncated Version"
         }
-        "Contents" | "Version" => "Key VersionId IsLatest LastModified ETag Size Owner",
+        "Contents" | "Version" => {
+            "Key VersionId IsLatest LastModified ETag ChecksumAlgorithm ChecksumType Size Owner"
+        }
         "ListMultipartUploadsResult" => {
             "Bucket KeyMarker UploadIdMarker NextKeyMarker NextUploadIdMarker Delimiter Prefix \
              MaxUploads EncodingType IsTruncated Upload"

@@ -202,9 +202,20 @@ impl Listing {
 
     fn object(&self, item: Listed, with_owner: bool) -> Object {
         let last_modified = Some(timestamp(item.modified_ms));
-        let ObjectVersion { key, e_tag, size, owner, .. } = self.version(item);
+        let ObjectVersion { key, e_tag, size, owner, checksum_algorithm, checksum_type, .. } =
+            self.version(item);
         let (owner, storage_class) = (owner.filter(|_| with_owner), storage_class());
-        Object { key, e_tag, last_modified, size, owner, storage_class, ..Default::default() }
+        Object {
+            key,
+            e_tag,
+            last_modified,
+            size,
+            owner,
+            storage_class,
+            checksum_algorithm,
+            checksum_type,
+            ..Default::default()
+        }
     }
 
     fn version(&self, item: Listed) -> ObjectVersion {
@@ -214,6 +225,8 @@ impl Listing {
             is_latest: Some(item.newest),
             last_modified: Some(exact_timestamp(item.modified_ms)),
             e_tag: item.etag.and_then(etag),
+            checksum_algorithm: item.checksum.map(|it| vec![it.algorithm.name().into()]),
+            checksum_type: item.checksum.map(|it| it.type_name().to_owned().into()),
             size: Some(item.size_bytes.cast_signed()),
             owner: owner(&self.query.bucket.tenant),
             storage_class: storage_class(),
@@ -232,7 +245,14 @@ impl Listing {
 
     fn upload(&self, item: Listed) -> MultipartUpload {
         let initiated = Some(timestamp(item.modified_ms));
-        let ObjectVersion { key, version_id: upload_id, owner, .. } = self.version(item);
+        let ObjectVersion {
+            key,
+            version_id: upload_id,
+            owner,
+            checksum_algorithm,
+            checksum_type,
+            ..
+        } = self.version(item);
         let (initiator, storage_class) = (initiator(&self.query.bucket.tenant), storage_class());
         MultipartUpload {
             key,
@@ -241,7 +261,8 @@ impl Listing {
             initiator,
             owner,
             storage_class,
-            ..Default::default()
+            checksum_algorithm: checksum_algorithm.and_then(|mut all| all.pop()),
+            checksum_type,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Catalogues that other releases wrote.
 
+use metadata::checksum::Algorithm;
 use protocol::{LeaseId, Tick};
 
 use super::super::postgres::Postgres;
@@ -19,7 +20,8 @@ on_both! {
 
 const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
 /// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
-const LENT_COLUMNS: &[(&str, &str)] = &[("runs", "commits"), ("head", "unheeded")];
+const LENT_COLUMNS: &[(&str, &str)] =
+    &[("runs", "commits"), ("head", "unheeded"), ("versions", "checksum")];
 
 /// Works on a database without any of the checks of opening it.
 fn raw<T: Send>(site: &Site, work: impl FnOnce(Db) -> Result<T> + Send) -> T {
@@ -54,6 +56,7 @@ fn contents(site: &Site) -> Vec<Vec<String>> {
     let columns = |table| match table {
         "head" => "owner, serial, old_lease, lease, billed_through, sweep_from, leeway_floor",
         "runs" => "id, post, level",
+        "versions" => "bucket, key, age, modified_ms, size_bytes, etag, ends",
         _ => "*",
     };
     let tables = schema::tables(schema::SCHEMA).map(|(table, _)| table);
@@ -85,13 +88,20 @@ fn structure(site: &Site) -> Vec<String> {
 async fn live_in(site: &Site) -> Serial {
     let catalogue = open(site).await;
     for (table, column) in LENT_COLUMNS {
-        let lend = format!("ALTER TABLE {table} ADD COLUMN {column} INTEGER");
+        let kind = match (*column, site) {
+            ("checksum", Site::Postgres(_)) => "BYTEA",
+            ("checksum", _) => "BLOB",
+            _ => "INTEGER",
+        };
+        let lend = format!("ALTER TABLE {table} ADD COLUMN {column} {kind}");
         catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
     }
     let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
-        let label = receipt(version, key, file()).claim.entry.label.clone();
+        let checksum = (key == "other").then(|| Algorithm::Sha1.hasher().finish());
+        let file = Kind::File(metadata::File { checksum, ..file().file().unwrap().clone() });
+        let label = receipt(version, key, file).claim.entry.label.clone();
         catalogue.record(saved_in(version as u64, 100, &label).await).await.unwrap();
     }
     catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
@@ -126,12 +136,18 @@ async fn the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue(s
     let newest = async || catalogue.version(&bucket().key("key"), None).await.unwrap().unwrap().id;
     assert!(catalogue.needs_migration().await.unwrap());
     assert_eq!(newest().await, Serial(2));
+    let algorithms = async |catalogue: &Catalogue| {
+        let listed = catalogue.list_objects(Query::all(bucket())).await.unwrap().items;
+        Vec::from_iter(listed.iter().map(|it| Some(it.checksum?.algorithm)))
+    };
+    assert_eq!(algorithms(&catalogue).await, [None, None]);
     for _ in 0..2 {
         catalogue.migrate(Tick(TICKS_PER_RESTORE + 5)).await.unwrap();
     }
     assert!(!catalogue.needs_migration().await.unwrap());
     assert_eq!((contents(&site), newest().await), (before, Serial(2)));
     assert_eq!(rows(&site, "SELECT id FROM runs WHERE retired = 0"), [""; 0]);
+    assert_eq!(algorithms(&catalogue).await, [None, Some(Algorithm::Sha1)]);
     drop(catalogue);
 
     // Each database is made to check all of itself again.

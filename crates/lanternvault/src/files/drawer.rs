@@ -300,7 +300,7 @@ impl Drawer {
             label.version_id(),
             path.display()
         );
-        // After a restore a gateway saves the same version again. The first copy may still be there.
+        // A gateway that rescues a file saves the same version again. The first copy may come back.
         if let Some(kept) = kept.as_ref().filter(|kept| kept.claim.entry != receipt.claim.entry) {
             let ending = format!("old-{:.12}", fingerprint(kept)?.to_hex());
             write_json(&path.with_extension(ending), kept)?;

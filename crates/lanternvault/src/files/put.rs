@@ -228,14 +228,14 @@ impl Putting {
             upkeep.check_new(&receipt).await?;
         }
         if let Some(own) = own.filter(|own| own.outdates(&receipt)) {
-            self.check_is_a_restore(own, &receipt)?;
+            self.check_lower_version(own, &receipt)?;
         }
         drop((room, turn));
         self.report(Done::Saved, file, stamp, receipt).await
     }
 
-    /// A gateway that was restored from a backup may number a new version below the lab's last.
-    fn check_is_a_restore(&self, own: &Own, shown: &Receipt) -> Result<()> {
+    /// A gateway chooses the numbers, so the lab's own order counts for more than they do.
+    fn check_lower_version(&self, own: &Own, shown: &Receipt) -> Result<()> {
         ensure!(
             !own.has_left_behind(shown),
             "the gateway gave the receipt of a version that you have since replaced, so do not \
@@ -247,8 +247,8 @@ impl Putting {
              count it as saved: give each its own --receipts"
         );
         let warning = format!(
-            "warning: the gateway numbered {} below your last receipt for it, so it may have been \
-             restored from a backup: `audit` your other files",
+            "warning: the gateway numbered {} below your last receipt for it, so it may have lost \
+             track of that one: `audit` your other files",
             Place::of(shown)
         );
         self.transfer.progress.aside(|| note(warning));
