@@ -1,7 +1,9 @@
 //! Checking a receipt offline, with nothing but the network's key.
 
 use std::collections::{HashSet, VecDeque};
+use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
@@ -12,6 +14,8 @@ use protocol::{
 use sha2::Digest;
 
 const CERTIFICATES_REMEMBERED: usize = 4096;
+/// The most threads that check one file.
+const MAX_THREADS: usize = 8;
 const READ_BYTES: u64 = 1 << 20;
 
 /// Why a receipt shows nothing.
@@ -95,6 +99,31 @@ impl Checker {
         DataCheck::new(receipt)?.check_all(data)
     }
 
+    /// As [`verify_with_data`], for a file that has just been opened. Its parts are checked on
+    /// several threads, unless a SHA-256 of the whole is stated too.
+    pub fn verify_with_file(&self, receipt: &Receipt, file: &File) -> Result<(), VerifyError> {
+        let (entry, found) = (&receipt.claim.entry, file.metadata()?);
+        let parts = entry.parts();
+        if parts.len() < 2 || entry.label.sha256.is_some() || !found.is_file() {
+            return self.verify_with_data(receipt, file);
+        }
+        self.verify(receipt)?;
+        let (mut pieces, mut offset) = (receipt.claim.placed_pieces(), 0);
+        std::thread::scope(|scope| {
+            let start = |parts| {
+                let check = DataCheck::of_parts(receipt, parts, &mut pieces);
+                let size_bytes = check.pieces.iter().map(|it| u64::from(it.piece.size_bytes)).sum();
+                let stretch = ReadAt { file, offset }.take(size_bytes);
+                offset += size_bytes;
+                scope.spawn(move || check.check_all(stretch))
+            };
+            let threads =
+                Vec::from_iter(parts.chunks(parts.len().div_ceil(MAX_THREADS)).map(start));
+            threads.into_iter().try_for_each(|it| it.join().expect("a check does not panic"))
+        })?;
+        ensure(file.metadata()?.len() == offset, VerifyError::OtherBytes)
+    }
+
     /// Checks that the network signed it, and that it names three distinct nodes.
     pub fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
         let encoded = codec::encode(certified);
@@ -108,6 +137,18 @@ impl Checker {
         }
         let [a, b, c] = certified.statement.replicas.map(|replica| replica.node);
         ensure(a != b && b != c && c != a, VerifyError::NotThreeNodes)
+    }
+}
+
+/// Reads on from an offset, without moving the file's own, which threads share.
+struct ReadAt<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for ReadAt<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
     }
 }
 

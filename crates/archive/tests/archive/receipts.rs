@@ -137,3 +137,30 @@ async fn a_false_sha256_is_caught_by_whoever_has_the_bytes() {
         assert_eq!(checked.is_ok(), stated == true_one);
     }
 }
+
+#[tokio::test]
+async fn a_file_that_is_checked_on_several_threads_has_every_part_checked() {
+    let rig = Rig::ready(3).await;
+    let sizes = [SEGMENT_BYTES + 1, 0, 5000].into_iter().chain(1..9);
+    let (parts, mut drafts) = (Vec::from_iter(sizes.map(random_bytes)), Vec::new());
+    for part in &parts {
+        drafts.push(rig.draft(part).await.unwrap());
+    }
+    let receipt = rig.archive.save(label("file"), Some(drafts)).await.unwrap();
+    let (checker, file) =
+        (client::Checker::new(rig.standin.genesis.key), tempfile::NamedTempFile::new().unwrap());
+    let check = |bytes: &[u8]| {
+        std::fs::write(&file, bytes).unwrap();
+        checker.verify_with_file(&receipt, &file.reopen().unwrap())
+    };
+    let whole = parts.concat();
+    check(&whole).unwrap();
+    let altered = (0..parts.len()).filter_map(|number| {
+        let mut parts = parts.clone();
+        *parts[number].last_mut()? ^= 1;
+        Some(parts.concat())
+    });
+    for other in altered.chain([whole[..whole.len() - 1].into(), [&whole[..], &[0]].concat()]) {
+        assert!(matches!(check(&other), Err(VerifyError::OtherBytes)));
+    }
+}

@@ -21,6 +21,7 @@ use super::progress::Share;
 use super::receipt::{check_file, read_checked};
 use super::restore::Latest;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
+use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use crate::options::check_complete;
 use crate::output::{Output, count, note};
 use crate::values;
@@ -106,7 +107,9 @@ impl Get {
         );
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = Transfer::new(&drawer.checker, sizes, out);
+        let turns = Turns::new(DOWNLOADS_AT_ONCE);
         let downloads = stream::iter(&files).map(async |listed| {
+            let _turn = turns.take(listed.size_bytes.unwrap_or_default()).await;
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
             check_not_a_folder(&file.key, &listed_keys).with_context(|| file.to_string())?;
@@ -144,7 +147,8 @@ impl Get {
             fetched.await.with_context(|| file.to_string())
         });
         let unlisted = kept.damage_apart_from(from, &files, &drawer).map(Damage::error).map(Err);
-        let outcomes = downloads.buffer_unordered(DOWNLOADS_AT_ONCE).chain(stream::iter(unlisted));
+        let at_once = within_open_files(DOWNLOADS_AT_ONCE * SMALL_PER_LARGE);
+        let outcomes = downloads.buffer_unordered(at_once).chain(stream::iter(unlisted));
         transfer.finish(&drawer, outcomes).await?;
         ensure!(
             missing.is_empty() || self.accept_changes,

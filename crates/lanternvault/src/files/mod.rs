@@ -24,6 +24,7 @@ mod retry;
 mod rm;
 mod tenants;
 mod transfer;
+mod turns;
 mod upkeep;
 
 pub(crate) use audit::Audit;

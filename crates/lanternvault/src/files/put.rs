@@ -25,20 +25,19 @@ use super::receipt::check_file;
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
 use super::tenants::tenant_of;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
+use super::turns::{Turns, within_open_files};
 use super::upkeep::Upkeep;
 use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
 
-/// Enough for hundreds of files a second between regions. More would only queue at the gateway, in
+/// Enough for a thousand files a second between regions. More would only queue at the gateway, in
 /// front of other tenants.
-const UPLOADS_AT_ONCE: u32 = 256;
+const UPLOADS_AT_ONCE: u32 = 2048;
 /// An upload that has had no answer for this long no longer counts among those. Its tenant probably
 /// waits for seals, which take minutes and are shared by the files that wait together.
 const SLOW_UPLOAD: Duration = Duration::from_secs(5);
 /// The most files that are begun and not finished, which bounds those that wait for a seal.
-const FILES_AT_ONCE: u64 = 12_000;
-/// What is safe if the limit on open files cannot be raised.
-const FEW_OPEN_FILES: u64 = 256;
+const FILES_AT_ONCE: usize = 12_000;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
 /// No file counts for more of those, so that several large ones overlap their waits and checks.
@@ -86,7 +85,7 @@ struct Putting {
     scarce_credit: Option<RwLock<()>>,
     uploads: Semaphore,
     room: Semaphore,
-    checks: Semaphore,
+    checks: Turns,
     /// How many files are saved with another time or mode than they have now.
     with_other_attributes: Cell<u64>,
 }
@@ -123,14 +122,13 @@ impl Put {
             scarce_credit: is_scarce.then(RwLock::default),
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
             room: Semaphore::new(BYTES_AT_ONCE as usize),
-            checks: Semaphore::new(CHECKS_AT_ONCE),
+            checks: Turns::new(CHECKS_AT_ONCE),
             with_other_attributes: Cell::new(0),
         };
-        let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
         });
-        let at_once = FILES_AT_ONCE.min(open_files / 2) as usize;
+        let at_once = within_open_files(FILES_AT_ONCE);
         let outcomes = uploads.buffer_unordered(at_once).chain(stream::iter(failures).map(Err));
         let outcome = putting.transfer.finish(&putting.drawer, outcomes).await;
         if let files @ 1.. = putting.with_other_attributes.get()
@@ -168,7 +166,7 @@ impl Putting {
         let share = transfer.progress.share(*size_bytes);
         let turn = Cell::new(Some(self.uploads.acquire().await?));
         let stamp = Stamp::of(path)?;
-        let checking = self.checks.acquire().await?;
+        let checking = self.checks.take(*size_bytes).await;
         let kept = match &self.upkeep {
             Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
             None => None,
@@ -212,7 +210,7 @@ impl Putting {
         };
         despite_outages(put).await?;
         drop(paying);
-        let checking = self.checks.acquire().await?;
+        let checking = self.checks.take(*size_bytes).await;
         let receipt =
             check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
         let receipt = receipt.context(match Stamp::of(path) {
@@ -355,7 +353,7 @@ impl Putting {
         ensure!(!self.s3.saw_read_only(), "a read-only gateway cannot have it sealed");
         let ask = async || self.s3.sealed_receipt(bucket, key).await;
         let sealed = however_long_refused(ask).await?;
-        let _checking = self.checks.acquire().await?;
+        let _checking = self.checks.take(sealed.claim.entry.size_bytes()).await;
         self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
         ensure!(
             sealed.claim.entry == masked.claim.entry && likeness(masked, &sealed) == Likeness::Same,

@@ -1,7 +1,6 @@
 //! `receipt` and `verify`.
 
 use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -302,7 +301,7 @@ pub(super) async fn check_file(
 fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> {
     let file =
         File::open(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
-    Ok(checker.verify_with_data(receipt, BufReader::new(file))?)
+    Ok(checker.verify_with_file(receipt, &file)?)
 }
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.
