@@ -126,7 +126,7 @@ impl BatchBuilder {
     }
 
     /// Encrypts and hashes the batch on another thread, and gives the waiting files their proofs.
-    pub(crate) async fn encrypt(self, keys: Arc<Keys>) -> Ciphertext {
+    pub(crate) async fn encrypt(mut self, keys: Arc<Keys>) -> Ciphertext {
         let encrypt = move || {
             let (packed, bytes) = self.pack(&keys);
             let hash = packed.hash;
@@ -136,13 +136,24 @@ impl BatchBuilder {
         daemon::blocking(encrypt).await
     }
 
-    fn pack(&self, keys: &Keys) -> (BatchProofs, Vec<u8>) {
+    /// A piece that fills the batch becomes the batch, and is not copied.
+    fn encrypt_pieces(&mut self) -> Vec<u8> {
+        if let [(_, PlainPiece { bytes, key, number })] = &mut self.pieces[..]
+            && bytes.len() == self.size_bytes
+        {
+            return key.encrypt_piece(*number, std::mem::take(bytes).into());
+        }
         let mut batch = vec![0; self.size_bytes];
         for (chunks, PlainPiece { bytes, key, number }) in &self.pieces {
             let piece = &mut batch[chunks.start as usize * CHUNK_BYTES..];
             piece[..bytes.len()].copy_from_slice(bytes);
             key.apply(*number, 0, &mut piece[..chunks.len() * CHUNK_BYTES]);
         }
+        batch
+    }
+
+    fn pack(&mut self, keys: &Keys) -> (BatchProofs, Vec<u8>) {
+        let mut batch = self.encrypt_pieces();
         let rest = &mut batch[self.next_chunk() as usize * CHUNK_BYTES..];
         if rest.is_empty() {
             let hash = DataRoot::of(&batch);

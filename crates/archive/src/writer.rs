@@ -1,5 +1,7 @@
 //! Cutting a stream of bytes into pieces. A writer holds at most one segment of it.
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use protocol::{Checksum, FileKey, Part, Piece};
@@ -106,14 +108,50 @@ impl Writer {
             let (taken, rest) = bytes.split_at(bytes.len().min(segment_bytes - self.buffer.len()));
             self.buffer.extend_from_slice(taken);
             self.checksum.update(taken);
-            self.missing_bytes -= taken.len() as u64;
-            if let Some(memory) = self.memory.take_if(|_| self.buffer.len() == segment_bytes) {
-                let piece = self.cut();
-                self.pieces.push(self.archive.0.driver.add_full(&self.tenant, piece, memory));
-            }
+            self.advance(taken.len());
             bytes = rest;
         }
         Ok(())
+    }
+
+    /// Takes the bytes that are missing from a file, or all that it has. Each piece is read straight
+    /// into its buffer and hashed, on another thread.
+    pub async fn write_file<E>(&mut self, file: File) -> Result<(), E>
+    where
+        E: From<SaveError> + From<io::Error>,
+    {
+        let file = Arc::new(file);
+        while self.missing_bytes > 0 {
+            if self.buffer.is_empty() {
+                self.begin_piece().await?;
+            }
+            let room_bytes = self.archive.segment_bytes() - self.buffer.len();
+            let mut rest = file.clone().take(self.missing_bytes.min(room_bytes as u64));
+            let (mut buffer, mut checksum) =
+                (std::mem::take(&mut self.buffer), Box::new(self.checksum.clone()));
+            let read = move || {
+                let read_bytes = rest.read_to_end(&mut buffer)?;
+                checksum.update(&buffer[buffer.len() - read_bytes..]);
+                io::Result::Ok((buffer, checksum, read_bytes))
+            };
+            let (buffer, checksum, read_bytes) = daemon::blocking(read).await?;
+            (self.buffer, self.checksum) = (buffer, *checksum);
+            if read_bytes == 0 {
+                break;
+            }
+            self.advance(read_bytes);
+        }
+        Ok(())
+    }
+
+    /// Counts bytes that were added to the buffer, and sends that on its way if it is full.
+    fn advance(&mut self, added_bytes: usize) {
+        self.missing_bytes -= added_bytes as u64;
+        let is_full = self.buffer.len() == self.archive.segment_bytes();
+        if let Some(memory) = self.memory.take_if(|_| is_full) {
+            let piece = self.cut();
+            self.pieces.push(self.archive.0.driver.add_full(&self.tenant, piece, memory));
+        }
     }
 
     /// The checksum of the bytes so far.

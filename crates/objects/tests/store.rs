@@ -65,8 +65,8 @@ async fn write(store: &Store, key: &str, kind: Kind, bytes: Option<&[u8]>) {
     let mut content = Content::None;
     if let Some(bytes) = bytes {
         let mut body = store.writes.stage(&name, bytes.len() as u64, &authority).await.unwrap();
-        body.write(bytes).await.unwrap();
-        content = Content::Staged(vec![body.finish().await.unwrap()]);
+        body.write(bytes).unwrap();
+        content = Content::Staged(vec![body.finish()]);
     }
     let write = Write { content, ..Write::bare(name, kind) };
     store.writes.write(write, &authority).await.unwrap().outcome().await.unwrap().unwrap();

@@ -10,16 +10,17 @@ use std::time::Duration;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use daemon::lock;
-use futures::{Stream, TryStreamExt};
+use futures::TryStreamExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{HeaderMap, Uri};
 use metadata::checksum::{Algorithm, Checksum};
-use objects::{Failure, Staged, Staging};
+use objects::{Failure, Staging};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
+use super::intake::{Received, take_in};
 use super::pace::{Direction, Pace};
 use super::request::{Sent, parameters};
 use super::visit::Caller;
@@ -65,13 +66,6 @@ enum OutOfBounds {
     Stalled,
     #[error("a chunk of the body is over {MAX_UNREAD_BYTES} bytes, or longer than the body")]
     PiledUp,
-}
-
-/// A body that passed its checks.
-pub(crate) struct Received {
-    pub(crate) body: Staged,
-    pub(crate) md5: [u8; 16],
-    pub(crate) checksum: Option<Checksum>,
 }
 
 /// What a request's headers say of its body.
@@ -325,29 +319,6 @@ fn checked_document<T>(request: &S3Request<T>, digests: Digests) -> S3Result<Vec
     });
     digests.check(request, Md5::checksum(&document), checksum.as_ref())?;
     Ok(document)
-}
-
-/// Stages exactly `size_bytes`, working out their checksums on the way.
-pub(crate) async fn take_in(
-    mut bytes: impl Stream<Item = S3Result<Bytes>> + Unpin,
-    size_bytes: u64,
-    algorithm: Option<Algorithm>,
-    mut staging: Staging,
-) -> S3Result<Received> {
-    let wrong_size = || s3_error!(IncompleteBody, "the body is not as long as it was said to be");
-    let (mut md5, mut hasher) = (Md5::new(), algorithm.map(Algorithm::hasher));
-    let mut left = size_bytes;
-    while let Some(bytes) = bytes.try_next().await? {
-        left = left.checked_sub(bytes.len() as u64).ok_or_else(wrong_size)?;
-        md5.update(&bytes);
-        hasher.iter_mut().for_each(|hasher| hasher.update(&bytes));
-        staging.write(&bytes).await?;
-    }
-    if left > 0 {
-        return Err(wrong_size());
-    }
-    let checksum = hasher.map(|hasher| hasher.finish());
-    Ok(Received { body: staging.finish().await?, md5: md5.finalize(), checksum })
 }
 
 /// The errors of `s3s`'s streams are private types that hide their sources: only the text is left.

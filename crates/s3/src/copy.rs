@@ -15,9 +15,10 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::body::{MAX_BODY_BYTES, take_in};
+use super::body::MAX_BODY_BYTES;
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
+use super::intake::take_in;
 use super::read::Found;
 use super::request::parse_version;
 use super::visit::{Caller, authority};

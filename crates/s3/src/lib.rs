@@ -23,6 +23,7 @@ mod fixed;
 mod grammar;
 mod guard;
 mod headers;
+mod intake;
 mod lab_page;
 mod layout;
 mod list;

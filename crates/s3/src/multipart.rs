@@ -11,8 +11,9 @@ use s3s::dto::{
 use s3s::{S3Request, S3Result, s3_error};
 use tenants::Authority;
 
-use super::body::{Expected, Received};
+use super::body::Expected;
 use super::headers::{self, with_checksum};
+use super::intake::Received;
 use super::visit::{Caller, authority};
 use super::{Api, list, tags, xml};
 

@@ -7,8 +7,9 @@ use objects::{Content, PendingWrite, Write};
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::body::{Expected, Received};
+use super::body::Expected;
 use super::headers::{self, with_checksum};
+use super::intake::Received;
 use super::visit::Caller;
 use super::{Api, conditions, landed, tags};
 

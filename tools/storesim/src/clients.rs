@@ -31,8 +31,8 @@ pub(crate) async fn put(store: Arc<Store>, history: Shared, key: usize) {
     let id = history.borrow_mut().begin_write(key, true);
     let outcome = async {
         let mut body = store.writes.stage(&name(key), FILE_BYTES, &Authority::default()).await?;
-        body.write(format!("{id:010}").as_bytes()).await?;
-        let content = Content::Staged(vec![body.finish().await?]);
+        body.write(format!("{id:010}").as_bytes())?;
+        let content = Content::Staged(vec![body.finish()]);
         send(&store, Write { content, ..Write::bare(name(key), fixtures::file()) }).await
     };
     let outcome = outcome.await;

@@ -23,6 +23,8 @@ const SLICES_AHEAD: usize = 16;
 /// A slice that arrives within seconds is passed on whole. So the start of a long read is a
 /// slice of its own, which shares a decode with the next and arrives in one round trip.
 const FIRST_SLICE_BYTES: u32 = 64 << 10;
+/// More than this takes a millisecond to decrypt, which would hold up other tasks.
+const INLINE_BYTES: usize = 1 << 20;
 
 /// How a file is read.
 #[derive(Clone, Default)]
@@ -120,7 +122,9 @@ impl Reader {
         checked: Arc<Checked>,
     ) -> Result<Bytes, ReadError> {
         let chunks = self.granted_chunks(&slice.span, Some(&slice.grant), &checked).await?;
-        Ok(slice.decrypt(&chunks.bytes, 0))
+        let is_long = chunks.bytes.len() > INLINE_BYTES;
+        let decrypt = move || slice.decrypt(&chunks.bytes, 0);
+        Ok(if is_long { daemon::blocking(decrypt).await } else { decrypt() })
     }
 }
 

@@ -3,7 +3,7 @@
 //! A body is taken in whole and checked before any of it is packed. So a wrong checksum, a broken
 //! connection or a retry costs the network nothing, and a slow client holds up no segment.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,7 +17,6 @@ use tempfile::{NamedTempFile, TempDir, TempPath};
 use tenants::Authority;
 use tokio::fs;
 use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::Writes;
 use super::quota::{Permit, Quota, is_fair};
@@ -32,7 +31,6 @@ const MODEST_SHARE_PARTS: u64 = 8;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// How the names of the folders of pinned parts begin.
 const PINNED: &str = "pinned-";
-const READ_BYTES: usize = 256 << 10;
 
 pub(super) struct Spool {
     own: PathBuf,
@@ -49,7 +47,7 @@ pub(super) struct Spool {
 pub struct Staging {
     /// All of a small body.
     memory: Vec<u8>,
-    disk: Option<(File, Passing)>,
+    disk: Option<(std::fs::File, Passing)>,
     size_bytes: u64,
     hasher: Box<blake3::Hasher>,
     /// `None` for a part, whose SHA-256 says nothing of its file's.
@@ -161,7 +159,7 @@ impl Spool {
         let room = [held.ok_or(refusal)?, counted];
         let folder = folder.to_owned();
         let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
-        Ok(Staging { disk: Some((file.into(), Passing { path, room })), ..Staging::default() })
+        Ok(Staging { disk: Some((file, Passing { path, room })), ..Staging::default() })
     }
 
     /// Durably keeps a body that was staged on the disk, as a part of an upload. It goes on counting
@@ -282,25 +280,23 @@ impl Staging {
         self.disk.is_some()
     }
 
-    pub async fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
+    /// It blocks, if the body is on the disk.
+    pub fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         self.hasher.update(bytes);
         self.sha256.iter_mut().for_each(|hasher| hasher.update(bytes));
         self.size_bytes += bytes.len() as u64;
         match &mut self.disk {
-            Some((file, _)) => file.write_all(bytes).await?,
+            Some((file, _)) => file.write_all(bytes)?,
             None => self.memory.extend_from_slice(bytes),
         }
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<Staged, Failure> {
-        if let Some((file, _)) = &mut self.disk {
-            file.flush().await?;
-        }
+    pub fn finish(self) -> Staged {
         let place = self.disk.map_or(Place::Memory(self.memory), |(_, file)| Place::Passing(file));
         let blake3 = Checksum(self.hasher.finalize().into());
         let sha256 = self.sha256.map(|hasher| Sha256(hasher.finalize().into()));
-        Ok(Staged { place, size_bytes: self.size_bytes, blake3, sha256, early_part: None })
+        Staged { place, size_bytes: self.size_bytes, blake3, sha256, early_part: None }
     }
 }
 
@@ -344,11 +340,5 @@ fn missing(error: io::Error) -> Failure {
 }
 
 async fn copy_file(path: &Path, writer: &mut Writer) -> Result<(), Failure> {
-    let mut file = File::open(path).await.map_err(missing)?;
-    let mut buffer = Vec::with_capacity(READ_BYTES);
-    while file.read_buf(&mut buffer).await? > 0 {
-        writer.write(&buffer).await?;
-        buffer.clear();
-    }
-    Ok(())
+    writer.write_file(File::open(path).await.map_err(missing)?.into_std().await).await
 }
