@@ -51,8 +51,6 @@ struct Ports {
 /// Runs a gateway until SIGINT or SIGTERM, and then finishes the writes that it has taken. Any that
 /// outlast its patience, or a second signal, are left whole or absent, as they would be by a crash.
 pub async fn run(config: Config) -> Result<(), Error> {
-    #[cfg(target_env = "gnu")]
-    return_large_buffers();
     let (signal, stop) = (daemon::stop_signal(), Stop::default());
     let (soon, _on_drop) = (stop.soon.clone(), stop.now.clone().drop_guard());
     let living = daemon::blocking(move || live(&config, &stop));
@@ -64,19 +62,6 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tokio::select! {
         () = two_signals => Ok(()),
         outcome = living => outcome,
-    }
-}
-
-/// Has glibc give large buffers back to the kernel when they are freed. By default each thread's arena
-/// keeps the segments that passed through it, which about doubles the memory of a large upload.
-#[cfg(target_env = "gnu")]
-#[allow(unsafe_code, reason = "no library wraps this setting")]
-fn return_large_buffers() {
-    const LARGE_BYTES: libc::c_int = 4 << 20;
-    // SAFETY: `mallopt` takes no pointers, and changes its settings under the allocator's lock.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE_BYTES);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * LARGE_BYTES);
     }
 }
 

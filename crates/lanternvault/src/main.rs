@@ -23,6 +23,11 @@ use protocol::Release;
 
 use crate::output::Output;
 
+/// Segments pass between threads. glibc either keeps them in each thread's arena, or has the kernel
+/// clear fresh pages for every one. This reuses them. See journal/large-files-and-copies.md.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 static VERSION: LazyLock<String> = LazyLock::new(|| Release::current().to_string());
 
 /// An archive whose operators must keep proving that they hold three distinct copies.
