@@ -1,9 +1,8 @@
 //! Bounds on the memory that uploads hold, in all and for each tenant.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use daemon::lock;
+use fair::Shares;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::SaveError;
@@ -14,9 +13,7 @@ const UNIT_BYTES: usize = 512;
 pub(crate) struct Budget {
     all: Arc<Semaphore>,
     /// No tenant can take the last eighth from the others.
-    tenant_units: usize,
-    /// One for each tenant that has ever uploaded, which the gateway's configuration bounds.
-    tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
+    tenants: Shares<String>,
 }
 
 /// Memory that is given back when this is dropped.
@@ -28,28 +25,23 @@ impl Budget {
     pub(crate) fn new(size_bytes: usize) -> Self {
         let units = size_bytes / UNIT_BYTES;
         let all = Arc::new(Semaphore::new(units));
-        Self { all, tenant_units: units - units / 8, tenants: Mutex::default() }
+        Self { all, tenants: Shares::new(units - units / 8) }
     }
 
     /// Reserves memory if there is some now.
     pub(crate) fn take(&self, tenant: &str, size_bytes: usize) -> Result<Reservation, SaveError> {
-        let take = |from: Arc<Semaphore>| {
-            from.try_acquire_many_owned(units(size_bytes)).map_err(|_| SaveError::Busy)
-        };
-        Ok(Reservation { _permits: [take(self.of(tenant))?, take(self.all.clone())?] })
+        let units = units(size_bytes);
+        let own = self.tenants.try_take(tenant.into(), units).ok_or(SaveError::Busy)?;
+        let common = self.all.clone().try_acquire_many_owned(units).map_err(|_| SaveError::Busy)?;
+        Ok(Reservation { _permits: [own, common] })
     }
 
     /// Reserves memory, in turn with others who wait.
     pub(crate) async fn wait(&self, tenant: &str, size_bytes: usize) -> Reservation {
-        let wait = async |from: Arc<Semaphore>| {
-            from.acquire_many_owned(units(size_bytes)).await.expect("it is never closed")
-        };
-        Reservation { _permits: [wait(self.of(tenant)).await, wait(self.all.clone()).await] }
-    }
-
-    fn of(&self, tenant: &str) -> Arc<Semaphore> {
-        let fresh = || Arc::new(Semaphore::new(self.tenant_units));
-        lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone()
+        let units = units(size_bytes);
+        let own = self.tenants.take(tenant.into(), units).await;
+        let common = self.all.clone().acquire_many_owned(units).await.expect("it is never closed");
+        Reservation { _permits: [own, common] }
     }
 }
 

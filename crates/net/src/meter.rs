@@ -19,6 +19,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
+use fair::Rate;
 use protocol::PublicKey;
 use tokio::runtime::{self, Handle};
 
@@ -74,8 +75,7 @@ pub(crate) struct Meter {
 }
 
 struct Share {
-    threads: f64,
-    paid_until: Mutex<Instant>,
+    thread_seconds: Rate,
     known_until: Mutex<Option<Instant>>,
     /// Held by the first of those who wait.
     queue: tokio::sync::Mutex<()>,
@@ -108,7 +108,8 @@ impl Shares {
     fn sweep(&mut self) {
         if self.by_party.len() >= LEAST_SWEPT.max(2 * self.kept_at_last_sweep) {
             let now = Instant::now();
-            self.by_party.retain(|_, it| Arc::strong_count(it) > 1 || *lock(&it.paid_until) > now);
+            self.by_party
+                .retain(|_, it| Arc::strong_count(it) > 1 || it.thread_seconds.paid_until() > now);
             self.kept_at_last_sweep = self.by_party.len();
         }
     }
@@ -195,20 +196,18 @@ impl Meter {
 impl Share {
     fn new(threads: f64) -> Self {
         Self {
-            threads,
-            paid_until: Mutex::new(Instant::now()),
+            thread_seconds: Rate::with_burst(threads, BURST, Instant::now()),
             known_until: <_>::default(),
             queue: <_>::default(),
         }
     }
 
     fn charge(&self, began: Instant, took: Duration) {
-        let mut paid_until = lock(&self.paid_until);
-        *paid_until = began.max(*paid_until) + took.div_f64(self.threads);
+        self.thread_seconds.charge(took.as_secs_f64(), began);
     }
 
     fn wait(&self) -> Duration {
-        lock(&self.paid_until).saturating_duration_since(Instant::now() + BURST)
+        self.thread_seconds.wait(Instant::now())
     }
 
     /// The first in the queue sleeps only once, so those who find no debt cannot starve it.
@@ -271,11 +270,11 @@ mod tests {
     /// those took. The share is in debt beforehand, so that none of the charge is paid meanwhile.
     async fn cost(meter: Meter, steps: u32) -> (Duration, Duration) {
         meter.own.charge(Instant::now(), Duration::from_secs(3600));
-        let (before, began) = (*lock(&meter.own.paid_until), Instant::now());
+        let (before, began) = (meter.own.thread_seconds.paid_until(), Instant::now());
         for _ in 0..steps {
             meter.clone().charge(async { work(Duration::from_millis(1)) }).await;
         }
-        ((*lock(&meter.own.paid_until) - before).mul_f64(PARTY_SHARE), began.elapsed())
+        ((meter.own.thread_seconds.paid_until() - before).mul_f64(PARTY_SHARE), began.elapsed())
     }
 
     /// Its work takes about six times its length here, and that is all that it would be charged.

@@ -6,22 +6,22 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
+use fair::{Turn, Turns};
 use protocol::PublicKey;
 use protocol::calls::node::NodeError;
 use tokio::time::sleep;
 
 use crate::Cores;
 use crate::decode::Reserve;
-use crate::ration::{Ration, Turn};
 use crate::seal_queue::{SealQueue, cpu_time_of};
 
 const WAITING_PLACES: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(25);
 
-/// A [`Ration`] whose turns share a small part of the cores while any seal is short of time. Work
+/// A [`Turns`] whose turns share a small part of the cores while any seal is short of time. Work
 /// beyond that waits, and then runs at normal priority, so a busy machine cannot starve it.
 pub(crate) struct Allowance<K: Copy + Eq + Hash> {
-    turns: Ration<K>,
+    turns: Turns<K>,
     reserve: Arc<Reserve>,
 }
 
@@ -37,7 +37,7 @@ impl<K: Copy + Eq + Hash + Send + 'static> Allowance<K> {
     }
 
     fn sharing(turns: usize, reserve: Arc<Reserve>) -> Self {
-        Self { turns: Ration::new(turns, WAITING_PLACES), reserve }
+        Self { turns: Turns::new(turns, WAITING_PLACES), reserve }
     }
 
     pub(crate) async fn permit(&self, caller: K, seals: &SealQueue) -> Result<Permit, NodeError> {

@@ -7,6 +7,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use daemon::lock;
+use fair::Rate;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 
@@ -90,37 +91,31 @@ impl<K: Eq + Hash, T: Clone> Flights<K, T> {
 }
 
 /// The CPU time for which others' requests may go ahead of seals.
-pub(crate) struct Reserve {
-    cores: f64,
-    /// How long unused time is kept for a burst.
-    kept: Duration,
-    spent_until: Mutex<Instant>,
-}
+pub(crate) struct Reserve(Rate);
 
 impl Reserve {
     /// For while no seal is short of time: half of the node's cores.
     pub(crate) fn ample(cores: f64, now: Instant) -> Self {
-        Self { cores: cores / 2.0, kept: Duration::from_secs(30), spent_until: Mutex::new(now) }
+        Self(Rate::with_burst(cores / 2.0, Duration::from_secs(30), now))
     }
 
     /// For while a seal is short of time: too little to make a difference to it.
     pub(crate) fn least(cores: f64, now: Instant) -> Self {
-        Self { cores: cores / 64.0, kept: Duration::from_secs(1), spent_until: Mutex::new(now) }
+        Self(Rate::with_burst(cores / 64.0, Duration::from_secs(1), now))
     }
 
     /// For a verifier, or for all peers together, while a seal is short of time. It is several
     /// times what checking the node's own seals takes.
     pub(crate) fn small(cores: f64, now: Instant) -> Self {
-        Self { cores: cores / 16.0, kept: Duration::from_secs(5), spent_until: Mutex::new(now) }
+        Self(Rate::with_burst(cores / 16.0, Duration::from_secs(5), now))
     }
 
     pub(crate) fn is_spent(&self, now: Instant) -> bool {
-        *lock(&self.spent_until) > now + self.kept
+        !self.0.wait(now).is_zero()
     }
 
     pub(crate) fn spend(&self, took: Duration, now: Instant) {
-        let mut spent_until = lock(&self.spent_until);
-        *spent_until = now.max(*spent_until) + took.div_f64(self.cores);
+        self.0.charge(took.as_secs_f64(), now);
     }
 }
 

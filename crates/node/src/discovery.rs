@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use client::NodeDirectory;
 use codec::AtMost;
+use fair::Turns;
 use protocol::calls::directory::{FoundReplicas, MAX_LISTED_NODES, MAX_REPORTED_REPLICAS};
 use protocol::calls::node::NodeError;
 use protocol::{Peer, SectorId};
 
 use crate::masked::MaskedStore;
-use crate::ration::Ration;
 use crate::store::Store;
 
 /// All listings together take at most this much of the node's uplink.
@@ -23,12 +23,12 @@ const WAITING_LISTINGS: usize = 64;
 pub(crate) struct Discovery {
     pub(crate) directory: Arc<NodeDirectory>,
     /// Keys cost nothing, so callers take turns by their address.
-    listings: Ration<IpAddr>,
+    listings: Turns<IpAddr>,
 }
 
 impl Discovery {
     pub(crate) fn new(directory: NodeDirectory) -> Self {
-        Self { directory: Arc::new(directory), listings: Ration::new(1, WAITING_LISTINGS) }
+        Self { directory: Arc::new(directory), listings: Turns::new(1, WAITING_LISTINGS) }
     }
 
     pub(crate) fn find_replicas(

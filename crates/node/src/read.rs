@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{Priority, blocking, lock};
+use fair::Turns;
 use net::Principal;
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, SealedRoot};
 use protocol::calls::node::{
@@ -21,7 +22,6 @@ use protocol::{Grant, PublicKey, ReplicaId, SectorId, Signed, Statement};
 use crate::allowance::{Allowance, Permit};
 use crate::decode::{Flights, Reserve};
 use crate::masked::{BatchKey, MaskedStore};
-use crate::ration::Ration;
 use crate::seal_queue::cpu_time_of;
 use crate::store::{Replica, Segment, StoreError};
 use crate::{Cores, Node};
@@ -38,10 +38,10 @@ const KEEPERS_REMEMBERED: usize = 4096;
 
 /// Labs, verifiers, peers and strangers each have turns of their own, so none can starve another.
 pub(crate) struct Reads {
-    labs: Ration<Party>,
+    labs: Turns<Party>,
     peers: Allowance<Party>,
-    strangers: Ration<Party>,
-    inquiries: Ration<Option<PublicKey>>,
+    strangers: Turns<Party>,
+    inquiries: Turns<Option<PublicKey>>,
     /// For checking grants and warrants. Keys cost nothing, so callers take turns by their address.
     signatures: Allowance<IpAddr>,
     /// Parties share no decode, so that none waits in another's line.
@@ -101,12 +101,12 @@ struct Decoded {
 impl Reads {
     /// Labs may take half of the cores. Reads that wait for a turn come to share their decodes.
     pub(crate) fn new(cores: Cores) -> Self {
-        let ration = |part: usize| Ration::new((cores.threads() / part).max(2), WAITING_PLACES);
+        let ration = |part: usize| Turns::new((cores.threads() / part).max(2), WAITING_PLACES);
         Self {
             labs: ration(2),
             peers: Allowance::new((cores.threads() / 8).max(2), cores),
             strangers: ration(16),
-            inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
+            inquiries: Turns::new(INQUIRIES, WAITING_PLACES),
             signatures: Allowance::new(SIGNATURE_TURNS, cores),
             decodes: Flights::new(),
             ample_reserve: Reserve::ample(cores.get(), Instant::now()),

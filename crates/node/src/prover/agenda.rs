@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use net::Rate;
+use fair::Rate;
 use proof::Opening;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, MAX_TARGETS, Target};

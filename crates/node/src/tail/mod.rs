@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, blocking, lock};
+use fair::Turns;
 use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::Tails;
@@ -33,7 +34,6 @@ use lending::Promises;
 use crate::allowance::VerifierAllowances;
 use crate::masked::MaskedStore;
 use crate::metrics::{Metrics, TailVitals};
-use crate::ration::Ration;
 use crate::retention::Retention;
 use crate::seal_queue::SealQueue;
 use crate::store::{Replica, Store, StoreError};
@@ -87,10 +87,10 @@ pub(crate) struct TailKeeper {
     /// The segments whose owners are waiting for their seals.
     awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
     /// For questions that the ledger answers at once.
-    inquiries: Ration<intake::Inquirer>,
+    inquiries: Turns<intake::Inquirer>,
     /// For those about sectors that may not exist, whose answers may never come. Nobody waits for one.
-    doubtful_inquiries: Ration<()>,
-    masking: Ration<PublicKey>,
+    doubtful_inquiries: Turns<()>,
+    masking: Turns<PublicKey>,
     verifiers: Arc<VerifierAllowances>,
 }
 
@@ -125,9 +125,9 @@ impl TailKeeper {
             measured: Notify::new(),
             seats: Mutex::default(),
             awaited: watch::Sender::default(),
-            inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
-            doubtful_inquiries: Ration::new(INQUIRIES, 0),
-            masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
+            inquiries: Turns::new(INQUIRIES, WAITING_PLACES),
+            doubtful_inquiries: Turns::new(INQUIRIES, 0),
+            masking: Turns::new(MASKING_TURNS, WAITING_PLACES),
             verifiers,
             network,
             reader,

@@ -2,7 +2,6 @@
 
 mod agenda;
 mod disks;
-mod sharing;
 mod store;
 
 use std::fs::{self, File};

@@ -5,19 +5,18 @@
 //! pieces as a copy would, and is charged the file's whole price. If the upload is abandoned, the
 //! gateway has paid for the part's one term, and never renews it. The catalogue bounds that loss.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use archive::Draft;
-use daemon::lock;
+use fair::Shares;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metadata::names::Name;
 use metadata::{Kind, PartId};
 use protocol::Claim;
 use tenants::Authority;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::timeout;
 
 use super::spool::Staged;
@@ -37,38 +36,29 @@ const READS_AT_ONCE: usize = 2;
 /// Bounds the parts that each tenant has on their way to the network.
 pub(super) struct PartBacklog {
     most_mib: u32,
-    /// One for each tenant that has ever sent such a part, which the gateway's configuration bounds.
-    tenants: Mutex<HashMap<String, TenantLimits>>,
-}
-
-#[derive(Clone)]
-struct TenantLimits {
-    room_mib: Arc<Semaphore>,
-    reads: Arc<Semaphore>,
+    room_mib: Shares<String>,
+    reads: Shares<String>,
 }
 
 impl PartBacklog {
     pub(crate) fn new(most_bytes: u64) -> Self {
-        Self { most_mib: mib(most_bytes), tenants: Mutex::default() }
+        let most_mib = mib(most_bytes);
+        Self {
+            most_mib,
+            room_mib: Shares::new(most_mib as usize),
+            reads: Shares::new(READS_AT_ONCE),
+        }
     }
 
     /// Waits for room, in the order of arrival. However large the parts, two fit.
     async fn join(&self, tenant: &str, size_bytes: u64) -> OwnedSemaphorePermit {
         let wanted = mib(size_bytes).min(self.most_mib / 2).max(1);
-        self.of(tenant).room_mib.acquire_many_owned(wanted).await.expect("it is never closed")
+        self.room_mib.take(tenant.into(), wanted).await
     }
 
     /// Waits for a turn to read a part from the spool.
     pub(crate) async fn turn_to_read(&self, tenant: &str) -> OwnedSemaphorePermit {
-        self.of(tenant).reads.acquire_owned().await.expect("it is never closed")
-    }
-
-    fn of(&self, tenant: &str) -> TenantLimits {
-        let fresh = || TenantLimits {
-            room_mib: Arc::new(Semaphore::new(self.most_mib as usize)),
-            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
-        };
-        lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone()
+        self.reads.take(tenant.into(), 1).await
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use daemon::lock;
+use fair::{Permit, Quota, is_fair};
 use metadata::names::{Name, Serial};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -14,7 +15,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Writes;
-use super::quota::{Permit, Quota, is_fair};
 use crate::failure::Failure;
 
 /// One tenant can have half of these.

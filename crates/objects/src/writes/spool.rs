@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use archive::Writer;
 use catalogue::{Catalogue, Spooled};
+use fair::{Permit, Quota, is_fair};
 use metadata::PartId;
 use metadata::names::Serial;
 use protocol::{Checksum, Sha256};
@@ -19,7 +20,6 @@ use tokio::fs;
 use tokio::fs::File;
 
 use super::Writes;
-use super::quota::{Permit, Quota, is_fair};
 use crate::failure::Failure;
 
 /// A body up to this size stays in memory.

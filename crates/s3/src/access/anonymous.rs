@@ -5,15 +5,15 @@
 //! Anyone can send them, so together they get a fixed share of the gateway, apart from every
 //! tenant's. A flood of them slows only other anonymous readers.
 
-use std::collections::HashMap;
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
+use fair::Shares;
 use hyper::Method;
 use hyper::body::{Body as HttpBody, Frame, SizeHint};
 use metadata::names::{Bucket, Name};
@@ -54,8 +54,7 @@ pub(crate) struct AnonymousLimits {
 /// A limit on all addresses together, of which each can take only a part.
 struct SharedLimit {
     all: Arc<Semaphore>,
-    per_address: usize,
-    by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
+    by_address: Shares<IpAddr>,
 }
 
 /// A body, or some of its bytes, which counts as a read until the client has taken it.
@@ -204,7 +203,11 @@ fn denied() -> S3Error {
 
 async fn acquire(limit: Arc<Semaphore>) -> S3Result<OwnedSemaphorePermit> {
     let permit = timeout(QUEUE_TIMEOUT, limit.acquire_owned()).await.ok().and_then(Result::ok);
-    permit.ok_or_else(|| s3_error!(SlowDown, "there are too many anonymous requests; try again"))
+    permit.ok_or_else(too_many)
+}
+
+fn too_many() -> S3Error {
+    s3_error!(SlowDown, "there are too many anonymous requests; try again")
 }
 
 impl Default for AnonymousLimits {
@@ -221,26 +224,12 @@ impl Default for AnonymousLimits {
 
 impl SharedLimit {
     fn new(all: usize, per_address: usize) -> Self {
-        Self { all: Arc::new(Semaphore::new(all)), per_address, by_address: Mutex::default() }
+        Self { all: Arc::new(Semaphore::new(all)), by_address: Shares::new(per_address) }
     }
 
     async fn acquire(&self, address: IpAddr) -> S3Result<[OwnedSemaphorePermit; 2]> {
-        let of_address = acquire(self.of_address(net::source(address))).await?;
-        Ok([of_address, acquire(self.all.clone()).await?])
-    }
-
-    fn of_address(&self, address: IpAddr) -> Arc<Semaphore> {
-        let mut by_address = lock(&self.by_address);
-        if let Some(limit) = by_address.get(&address).and_then(Weak::upgrade) {
-            return limit;
-        }
-        // Addresses with no request are forgotten whenever the map would otherwise grow.
-        if by_address.len() == by_address.capacity() {
-            by_address.retain(|_, limit| limit.strong_count() > 0);
-        }
-        let limit = Arc::new(Semaphore::new(self.per_address));
-        by_address.insert(address, Arc::downgrade(&limit));
-        limit
+        let of_address = timeout(QUEUE_TIMEOUT, self.by_address.take(net::source(address), 1));
+        Ok([of_address.await.map_err(|_| too_many())?, acquire(self.all.clone()).await?])
     }
 }
 

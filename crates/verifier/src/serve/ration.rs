@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
-use net::Rate;
+use fair::Rate;
 use protocol::PublicKey;
 use tokio::sync::Semaphore;
 

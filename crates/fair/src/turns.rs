@@ -7,11 +7,11 @@ use daemon::lock;
 use protocol::calls::node::NodeError;
 use tokio::sync::oneshot;
 
-use crate::fair::FairQueue;
+use crate::queue::FairQueue;
 
 /// Lets so many callers work at once, and the rest wait fairly or be refused.
 #[derive(Debug)]
-pub struct Ration<K: Copy + Eq + Hash>(Arc<Mutex<State<K>>>);
+pub struct Turns<K: Copy + Eq + Hash>(Arc<Mutex<State<K>>>);
 
 #[derive(Debug)]
 struct State<K: Copy + Eq + Hash> {
@@ -19,18 +19,28 @@ struct State<K: Copy + Eq + Hash> {
     queue: FairQueue<K, oneshot::Sender<Turn<K>>>,
 }
 
+/// The caller has as much waiting as it may.
+#[derive(Debug)]
+pub struct QueueFull;
+
+impl From<QueueFull> for NodeError {
+    fn from(_: QueueFull) -> Self {
+        Self::Busy
+    }
+}
+
 /// The right to work. Dropping it passes it on.
 #[derive(Debug)]
 pub struct Turn<K: Copy + Eq + Hash>(Arc<Mutex<State<K>>>);
 
-impl<K: Copy + Eq + Hash> Ration<K> {
+impl<K: Copy + Eq + Hash> Turns<K> {
     /// So many turns at once, and so many places to wait for one.
     pub fn new(turns: usize, places: usize) -> Self {
         Self(Arc::new(Mutex::new(State { idle: turns, queue: FairQueue::new(places) })))
     }
 
-    /// Waits for a turn, or is [`NodeError::Busy`] at once if the caller has its share waiting.
-    pub async fn turn(&self, caller: K) -> Result<Turn<K>, NodeError> {
+    /// Waits for a turn, or is refused at once if the caller has its share waiting.
+    pub async fn turn(&self, caller: K) -> Result<Turn<K>, QueueFull> {
         let (give, given) = oneshot::channel();
         {
             let mut state = lock(&self.0);
@@ -40,10 +50,10 @@ impl<K: Copy + Eq + Hash> Ration<K> {
             }
             state.queue.retain(|waiter| !waiter.is_closed());
             if !state.queue.push(caller, give) {
-                return Err(NodeError::Busy);
+                return Err(QueueFull);
             }
         }
-        given.await.map_err(|_| NodeError::Busy)
+        given.await.map_err(|_| QueueFull)
     }
 }
 

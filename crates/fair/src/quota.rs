@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 
+/// What each tenant holds. Clones share their counts.
 #[derive(Clone, Default)]
-pub(crate) struct Quota(Arc<Mutex<Counts>>);
+pub struct Quota(Arc<Mutex<Counts>>);
 
 #[derive(Default)]
 struct Counts {
@@ -15,7 +16,7 @@ struct Counts {
 }
 
 /// Given back when dropped.
-pub(crate) struct Permit {
+pub struct Permit {
     tally: Quota,
     tenant: String,
     amount: u64,
@@ -23,7 +24,7 @@ pub(crate) struct Permit {
 
 impl Quota {
     /// Holds `amount` more, if `fits` agrees to what the tenant, and everyone, would then hold.
-    pub(crate) fn hold(
+    pub fn hold(
         &self,
         tenant: &str,
         amount: u64,
@@ -38,7 +39,8 @@ impl Quota {
         })
     }
 
-    pub(crate) fn total(&self) -> u64 {
+    /// What all tenants hold together.
+    pub fn total(&self) -> u64 {
         lock(&self.0).total
     }
 }
@@ -52,6 +54,6 @@ impl Drop for Permit {
 }
 
 /// Nobody holds more than is left for the others, so a newcomer always finds room.
-pub(crate) fn is_fair(own: u64, total: u64, capacity: u64) -> bool {
+pub fn is_fair(own: u64, total: u64, capacity: u64) -> bool {
     own.saturating_add(total) <= capacity
 }
