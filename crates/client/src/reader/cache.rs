@@ -121,11 +121,18 @@ impl ReadCache {
         state.size_bytes += entry.size_bytes();
         let replaced = state.entries.insert(id, entry);
         state.size_bytes -= replaced.map_or(0, |entry| entry.size_bytes());
-        while state.size_bytes > self.capacity_bytes
+        while (state.size_bytes > self.capacity_bytes || state.has_stalest_expired())
             && let Some((_, evicted)) = state.entries.remove_lru()
         {
             state.size_bytes -= evicted.size_bytes();
         }
+    }
+}
+
+impl State {
+    /// An expired entry can wait behind one that has not expired, but for no more than one life.
+    fn has_stalest_expired(&self) -> bool {
+        self.entries.iter().next().is_some_and(|(_, entry)| entry.expires <= Instant::now())
     }
 }
 
@@ -185,6 +192,16 @@ mod tests {
             tokio::time::advance(LIFE / 2).await;
         }
         assert_eq!(lock(&cache.state).size_bytes, ENTRY_BYTES + 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn under_steady_reads_it_holds_only_what_has_not_expired() {
+        let cache = ReadCache::new(1 << 20, LIFE, &mut Registry::default());
+        for name in 0..100 {
+            read(&cache, name, 0).await;
+            tokio::time::advance(LIFE / 4).await;
+        }
+        assert_eq!(lock(&cache.state).size_bytes, 4 * (ENTRY_BYTES + 1));
     }
 
     #[tokio::test]
