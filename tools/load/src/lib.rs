@@ -10,6 +10,7 @@ mod files;
 pub mod fill;
 mod latency;
 pub mod neighbour;
+pub mod overload;
 mod parts;
 mod placement;
 pub mod reading;

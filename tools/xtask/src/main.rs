@@ -23,6 +23,8 @@ enum Task {
     },
     /// The standard run: times to receipt and to read, with every answer checked.
     Bench(Options),
+    /// Offer more than a network can carry, beside a tenant that asks for little.
+    Overload(Options),
     /// The same across regions 80 ms apart, with small files or a real day's. It needs root.
     Wan(Options),
     /// Destroy a region during the standard run, and time the repair. With `--ledger` first, do
@@ -72,6 +74,7 @@ fn main() -> Result<()> {
         Task::Test { names } => test::test(&names),
         Task::Bench(options) => experiment("bench", options),
         Task::Wan(Options { options }) => wan::time(&options),
+        Task::Overload(options) => experiment("overload", options),
         Task::Flood(options) => flood(options),
         Task::Durability(options) => experiment("durability", options),
         Task::Storm(options) => experiment("storm", options),
