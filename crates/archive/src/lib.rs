@@ -64,6 +64,15 @@ struct Shared {
     metrics: Arc<Metrics>,
 }
 
+/// How the network is keeping up.
+#[derive(Debug, Clone, Copy)]
+pub struct Throughput {
+    /// The size of all the batches that have been saved since the start.
+    pub saved_bytes: u64,
+    /// Whether large uploads must wait for the nodes to seal what they hold.
+    pub is_short_of_pads: bool,
+}
+
 /// Why a file was not saved. Whatever the reason, it does not exist and never will.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says what it means")]
@@ -128,6 +137,11 @@ impl Archive {
     /// How much must be waiting for receipts to keep the network busy. More only waits longer.
     pub fn busy_bytes(&self) -> u64 {
         self.0.queue_bytes as u64 * 2 / 3
+    }
+
+    /// How the network is keeping up.
+    pub fn throughput(&self) -> Throughput {
+        self.0.metrics.throughput()
     }
 
     /// Whether an upload would succeed now.

@@ -7,6 +7,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
+use super::Throughput;
 use super::planner::Pressure;
 
 type StageSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
@@ -20,6 +21,7 @@ pub(crate) struct Metrics {
     long_batch_seconds: StageSeconds,
     receipt_seconds: Histogram,
     pub(crate) saved_batches: Counter,
+    pub(crate) saved_bytes: Counter,
     pub(crate) moved_batches: Counter,
     pub(crate) refused_batches: Counter,
     pub(crate) padding_bytes: Counter,
@@ -46,6 +48,7 @@ impl Metrics {
             long_batch_seconds: Family::new_with_constructor(seconds), "The same for each batch of over 4 MiB";
             receipt_seconds: seconds(), "From a file's last byte to its receipt";
             saved_batches: Counter::default(), "Batches saved";
+            saved_bytes: Counter::default(), "Bytes of the batches saved";
             moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
             refused_batches: Counter::default(), "Batches given up on";
             padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
@@ -63,6 +66,13 @@ impl Metrics {
         self.backlog_limit.set(pressure.backlog_limit as i64);
         self.waiting_bytes.set(pressure.waiting_bytes as i64);
         self.short_of_pads.set(pressure.is_short_of_pads.into());
+    }
+
+    pub(crate) fn throughput(&self) -> Throughput {
+        Throughput {
+            saved_bytes: self.saved_bytes.get(),
+            is_short_of_pads: self.short_of_pads.get() > 0,
+        }
     }
 
     /// Divides a receipt's time by the stages of the last of its batches to be saved.

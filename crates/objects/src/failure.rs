@@ -26,6 +26,10 @@ pub enum Failure {
     TooLittleToRenew { price: Credits, balance: Credits },
     #[error("the gateway has too much in hand; try again")]
     Busy,
+    #[error(
+        "your uploads arrive faster than the network can save them; send fewer at once, or try again"
+    )]
+    Overloaded,
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]
     NoRoom,
     #[error("other uploads fill the gateway's disk; try again")]

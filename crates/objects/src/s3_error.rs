@@ -11,7 +11,9 @@ impl From<Failure> for S3Error {
             Failure::TooLittleCredit | Failure::TooLittleToRenew { .. } => {
                 S3ErrorCode::AccountProblem
             }
-            Failure::Busy | Failure::NoRoom | Failure::Crowded { .. } => S3ErrorCode::SlowDown,
+            Failure::Busy | Failure::Overloaded | Failure::NoRoom | Failure::Crowded { .. } => {
+                S3ErrorCode::SlowDown
+            }
             Failure::Revoked => S3ErrorCode::InvalidAccessKeyId,
             Failure::Contended => S3ErrorCode::ConditionalRequestConflict,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,

@@ -399,6 +399,7 @@ impl Driver {
         };
         self.tell(Event::Decided(attempt, Verdict::Saved));
         self.metrics.saved_batches.inc();
+        self.metrics.saved_bytes.inc_by(placed.batch.size_bytes() as u64);
         let Some(flight) = flight else { return };
         saved.stages = checked.map(|checked| {
             StageTimes([

@@ -166,7 +166,7 @@ impl Writes {
             reads: reads.clone(),
             accounts: accounts.clone(),
             in_flight,
-            backlogs: Backlogs::new(busy_bytes, handles.profile.window() / 8),
+            backlogs: Backlogs::new(busy_bytes),
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             is_read_only: options.read_only,
@@ -366,18 +366,13 @@ impl Writes {
     }
 
     /// Small bodies need no line, since memory bounds them, and an upload's parts are in already.
-    fn join_backlog(
-        &self,
-        tenant: &str,
-        content: &Content,
-    ) -> Result<Option<Queued<'_>>, SaveError> {
+    fn join_backlog(&self, tenant: &str, content: &Content) -> Result<Option<Queued<'_>>, Failure> {
         let Content::Staged(bodies) = content else { return Ok(None) };
         match &bodies[..] {
             [body] if body.is_on_disk() && body.early_part.is_none() => self
                 .backlogs
-                .join(tenant, body.size_bytes, Instant::now())
-                .map(Some)
-                .ok_or(SaveError::Busy),
+                .join(tenant, body.size_bytes, self.archive.throughput(), Instant::now())
+                .map(Some),
             _ => Ok(None),
         }
     }
