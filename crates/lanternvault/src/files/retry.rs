@@ -1,9 +1,12 @@
 //! Trying again when a gateway refuses, since then nothing was saved, or when it has gone away.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use client::s3::S3Error;
+use daemon::lock;
 use tokio::time::{Instant, sleep};
 
 use crate::output::note;
@@ -21,6 +24,8 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 static SUCCESSES: AtomicU64 = AtomicU64::new(0);
 /// How many there had been when the user was last told of an outage.
 static OUTAGE_NOTED: AtomicU64 = AtomicU64::new(u64::MAX);
+/// The reasons for waiting that the user has been told.
+static REASONS_NOTED: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 /// Counts as a success, for a long attempt that has got further.
 pub(super) fn note_progress() {
@@ -81,6 +86,12 @@ async fn retry<T>(
             if OUTAGE_NOTED.swap(latest, Ordering::Relaxed) != latest {
                 note(format_args!("lost the gateway ({cause}); waiting for it to come back"));
             }
+        }
+        if let S3Error::Answered { message, .. } = &refusal
+            && refusal.is_busy()
+            && lock(&REASONS_NOTED).insert(message.clone())
+        {
+            note(format_args!("waiting to try again, because the gateway says: {message}"));
         }
         let is_patient = refusal.is_busy() || was_cut_off;
         if stalled_since.elapsed() >= if is_patient { LONG_TIMEOUT } else { TIMEOUT } {
