@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use archive::{Archive, Draft, SaveError, Writer};
 use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint};
-use fair::{Permit, Shares};
+use fair::Permit;
 use futures::TryStreamExt;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
@@ -41,11 +41,6 @@ use crate::recovery::Recovery;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough to take over from a gateway that has died, and shorter than any client's patience.
 const TAKE_OVER_PATIENCE: Duration = Duration::from_secs(8);
-
-/// The catalogue serves calls in order of arrival, so these bound how many of one tenant's another
-/// must wait behind: a quarter of its read connections, and a quarter of one commit.
-const LOOKUPS_PER_TENANT: usize = 2;
-const CHANGES_PER_TENANT: usize = 64;
 
 /// A new version of a name.
 pub struct Write {
@@ -146,8 +141,6 @@ pub struct Writes {
     accounts: Arc<Accounts>,
     in_flight: WritesInFlight,
     backlogs: Backlogs,
-    lookups: Shares<String>,
-    changes: Shares<String>,
     part_backlog: PartBacklog,
     spool: Spool,
     is_read_only: bool,
@@ -174,8 +167,6 @@ impl Writes {
             accounts: accounts.clone(),
             in_flight,
             backlogs: Backlogs::new(busy_bytes),
-            lookups: Shares::new(LOOKUPS_PER_TENANT),
-            changes: Shares::new(CHANGES_PER_TENANT),
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             is_read_only: options.read_only,
@@ -300,9 +291,7 @@ impl Writes {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
         loop {
             self.accounts.check_authority(&write.authority)?;
-            let share = self.changes.take(write.intent.name.bucket.tenant.clone(), 1).await;
             let (version, turn) = self.catalogue.begin(write.intent.clone()).await?;
-            drop(share);
             match turn {
                 Turn::BucketContended => {}
                 Turn::Outdated => return Err(Failure::Contended),
@@ -404,7 +393,6 @@ impl Writes {
     ) -> Result<Arc<Receipt>, Failure> {
         let _unrecorded = self.recovery.begin_save();
         let receipt = Arc::new(self.archive.save(label, drafts).await?);
-        let _share = self.changes.take(receipt.claim.entry.label.tenant.clone(), 1).await;
         // The file exists by now, so it is too late to refuse it. The client waits for the disk.
         while let Err(error) = self.catalogue.record(receipt.clone()).await {
             tracing::error!(%error, "cannot record a receipt; trying again");
@@ -488,7 +476,6 @@ impl Writes {
         authority: &Authority,
     ) -> Result<Staging, Failure> {
         let tenant = &name.bucket.tenant;
-        let share = self.lookups.take(tenant.clone(), 1).await;
         // A retry is paid for already.
         if !self.accounts.can_pay(tenant, size_bytes).await?
             && self.in_flight.unheard(name).is_none()
@@ -496,7 +483,6 @@ impl Writes {
         {
             return Err(Failure::TooLittleCredit);
         }
-        drop(share);
         self.spool.stage(Sender { tenant, authority }, size_bytes).await
     }
 
