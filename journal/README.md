@@ -236,3 +236,4 @@ These are fixed, or went with the code that had them:
 - [A rebuild doubted files although every tombstone had been kept](bug-needless-doubts.md)
 - [The planner held back a real day](pacing-a-real-day.md)
 - [What a byte costs a gateway, and why folders were slow](large-files-and-copies.md)
+- [Refusing uploads by their expected wait](overload.md)
