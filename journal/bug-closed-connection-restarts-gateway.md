@@ -19,3 +19,13 @@ A gateway now joins on two beats of a living one, not one, so that the living on
 A connection whose packets go unacknowledged for 2 s is replaced, since TCP's doubling pauses outlast a cut.
 
 **The tests** are the catalogue's `reconnecting`, and `gateways_ride_out_closed_connections_and_restarts_of_postgres_with_a_verifier_down`, which failed on the build before. The simulation has no PostgreSQL, so it does not cover this.
+
+**What a fault costs now.** `outages --cut`, in `tools/load`, harms two gateways under light traffic and checks every answer. This is one run of a test build on a busy machine.
+
+| fault | it lasted | longest without a read | without a write | failed requests |
+|---|---|---|---|---|
+| none | | 0.47 s | 0.55 s | 0 |
+| PostgreSQL is cut off | 15.08 s | 15.98 s | 16.03 s | 0 |
+| it crashes and restarts | 0.13 s | 0.34 s | 0.44 s | 0 |
+| the same, with a verifier down | 0.19 s | 0.52 s | 0.59 s | 0 |
+| the whole site does, with a verifier down | 0.25 s | 3.98 s | 4.20 s | 267 |

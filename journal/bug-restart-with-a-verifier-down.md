@@ -23,3 +23,5 @@ There is one exception. An entry that it read back may be unknown to the predece
 **A wrong guess.** At first the 2f+1 had to answer only at the start of the 4 s. When all verifiers were killed in turn, the first was then no longer heeded, and an existing test of reads in a halt failed.
 
 **The tests** are `storesim --outage`, which allows 15 s for reads and 30 s for writes, `a_copy_need_not_wait_for_a_verifier_that_its_original_no_longer_heeds` and `a_site_that_crashed_with_a_verifier_serves_reads_while_its_writes_wait_for_that`.
+The simulation held in 100 seeds. It found a stale answer in 1 of 12 when a gateway went on heeding the verifier, and in 2 of 40 when keys that were read back were not kept in doubt.
+On real processes, reads and writes [return in about 4 s](bug-closed-connection-restarts-gateway.md).

@@ -14,3 +14,6 @@ A deposed gateway's write cannot land, since its successor has closed its sector
 | The yes also says which window is open, and so which files have ended | If it shows that the work was over a window behind, the request gets a 503 |
 
 A write that arrives in the slot after all verifiers vanish now waits for them, like one in flight. It used to be refused after 10 s.
+
+**What it gains.** In `tools/wan`, with four verifiers, six nodes and 1,500 reads a minute, a read's p50 and p99 went from 0.145 s and 0.295 s to 0.104 s and 0.208 s. The target for the p99 is 0.15 s.
+That is one run of each, as test builds, with the whole network on four cores of a very busy machine. The later build has other changes too, so this is not the change's gain by itself.
