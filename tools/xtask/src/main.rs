@@ -27,6 +27,8 @@ enum Task {
     Overload(Options),
     /// The same across regions 80 ms apart, with small files or a real day's. It needs root.
     Wan(Options),
+    /// Time how long reads and writes stop when a site's database or its gateways fail.
+    Outages(Options),
     /// Destroy a region during the standard run, and time the repair. With `--ledger` first, do
     /// it at full size on virtual time; with `--rounds`, see how many repairs verifiers can admit.
     Flood(Options),
@@ -75,6 +77,7 @@ fn main() -> Result<()> {
         Task::Bench(options) => experiment("bench", options),
         Task::Wan(Options { options }) => wan::time(&options),
         Task::Overload(options) => experiment("overload", options),
+        Task::Outages(options) => experiment("outages", options),
         Task::Flood(options) => flood(options),
         Task::Durability(options) => experiment("durability", options),
         Task::Storm(options) => experiment("storm", options),
