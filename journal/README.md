@@ -40,8 +40,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open, at least in part:
 
-- [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
-- [A rollback of the verifiers by a moment goes unnoticed](no-rollback.md#limits)
+- [Reads stop early in a halt, after a restart of all gateways or beside a standby](bug-long-halt-stops-reads.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)

@@ -3,7 +3,7 @@
 **Who found it.** We did, when we compared the promises with the cost of [another fix](bug-liar-confirms-a-lost-lease.md), and an independent check of the promises then showed it.
 
 **How it shows.** Two of four verifiers are down. A gateway that reaches the other two serves reads for 300 slots, which is ten minutes on `production`, and then answers 503.
-If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. Gateways that share a catalogue serve none if they all restart during the halt, since they cannot tell that it is up to date, and one that is alone then serves no listing. We had promised that a halted ledger does not stop reads. No design can keep that promise together with the others, so this is a limit.
+If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. Gateways that share a catalogue serve none if they all restart during the halt, since they cannot tell that it is up to date, and one that is alone then serves no listing. We had promised that a halted ledger does not stop reads. No design can keep that promise together with the others, so the 300 slots are a limit.
 
 **The cause.** That fix put a bound on the age of a verifier's confirmation of a lease. Before it, reads outlasted any halt, and a gateway that had been deposed could serve stale answers without end.
 
@@ -23,6 +23,8 @@ One of the three promises must go, and we keep the last two: G stops before T. T
 | T is infinite | A site that loses its disk could take no write for as long as one verifier stayed down |
 | The operator says that G is dead | A wrong word gives stale answers. Read-only mode is that choice, with every answer marked |
 | G needs 2f+1 verifiers once T has passed | It is safe, but helps only when 2f+1 answer G and not each other. Verifiers that reach each other stay current however long consensus is stuck |
+
+**What is still open.** The argument covers a halt that outlasts the leeway. It does not cover gateways that share a catalogue and all restart during a halt, nor reads that stop after 3 s because a standby was waiting. Those are known issues.
 
 **What to do.** `lanternvault get` with a receipt still reads from the nodes, and the gateway's operator can turn on [read-only mode](../docs/emergency.md#through-a-gateway).
 

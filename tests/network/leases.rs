@@ -154,9 +154,9 @@ async fn reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends()
         wait_for_leeway(&rig, verifier, true).await;
     }
     let (paused, slot) = (halt_ledger(&rig), rig::small_profile().slot());
-    tokio::time::sleep(slot * (Leeway::SLOTS / 2)).await;
+    tokio::time::sleep(slot * (Leeway::SLOTS - 40)).await;
     assert_eq!(rig.read("key").await.unwrap(), bytes);
-    tokio::time::sleep(slot * (Leeway::SLOTS / 2 + 30)).await;
+    tokio::time::sleep(slot * (40 + 30)).await;
     assert_refused(rig.read("key").await, (503, "ServiceUnavailable"));
     paused.iter().for_each(Process::resume);
     assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);

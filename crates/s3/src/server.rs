@@ -271,11 +271,8 @@ impl Server {
         let (may_write, work) =
             (!request.method().is_safe(), Box::pin(self.carry_out(open, request)));
         let Some(question) = question else { return work.await };
-        let has_written = |outcome: &S3Result<HttpResponse>| {
-            outcome.as_ref().is_ok_and(|response| response.status().is_success())
-        };
         match may_write {
-            true => question.beside_write(work, has_written).await?,
+            true => question.beside_write(work, may_have_written).await?,
             false => question.beside_read(work).await?,
         }
     }
@@ -318,6 +315,12 @@ impl Server {
     }
 }
 
+/// A 500 says that a write may be saved, so it must not give way to a 503, which says that it is not.
+fn may_have_written(outcome: &S3Result<HttpResponse>) -> bool {
+    let status = outcome.as_ref().map_or_else(|error| error.status_code(), |it| Some(it.status()));
+    status.is_none_or(|it| it.is_success() || it == StatusCode::INTERNAL_SERVER_ERROR)
+}
+
 fn with_status(status: StatusCode, text: &str) -> HttpResponse {
     let mut response = HttpResponse::new(text.to_owned().into());
     *response.status_mut() = status;
@@ -328,4 +331,19 @@ fn with_status(status: StatusCode, text: &str) -> HttpResponse {
 fn method_label(method: &Method) -> &'static str {
     let known = ["GET", "HEAD", "PUT", "POST", "DELETE"];
     known.into_iter().find(|known| method == known).unwrap_or("other")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_refusal_may_be_replaced_when_the_lease_is_not_confirmed() {
+        let errors =
+            || [s3_error!(InternalError), s3_error!(PreconditionFailed), s3_error!(SlowDown)];
+        for outcomes in [errors().map(Err), errors().map(|error| error.to_http_response())] {
+            assert_eq!(outcomes.each_ref().map(may_have_written), [true, false, false]);
+        }
+        assert!(may_have_written(&Ok(with_status(StatusCode::NO_CONTENT, ""))));
+    }
 }

@@ -65,15 +65,15 @@ impl LeaseQuestion<'_> {
         Ok(try_join(read.map(Ok), self.upholds_work()).await?.0)
     }
 
-    /// The same for a write. Once it `has_written` it cannot be refused, so it waits for as long as
-    /// the confirmation takes.
+    /// The same for a write. Once it `may_have_written` it cannot be refused, so it waits for as
+    /// long as the confirmation takes.
     pub async fn beside_write<T>(
         self,
         write: impl Future<Output = T>,
-        has_written: impl FnOnce(&T) -> bool,
+        may_have_written: impl FnOnce(&T) -> bool,
     ) -> Result<T, Failure> {
         let (outcome, upheld) = join(write, self.upholds_work()).await;
-        if !has_written(&outcome) {
+        if !may_have_written(&outcome) {
             upheld?;
         }
         self.leadership.yes_after(self.too_early).await;
