@@ -15,3 +15,17 @@ Without it, committed junk would pass every draw. So every masked opening now sh
 **What it costs.** A masked draw reads two pages and not one, and a rotten pad can now miss a draw. A node unmasks and hashes its copy once more before it signs, since nobody else would notice a bad bit in time.
 A false batch used to forfeit one segment's collateral. A report does not tell a false opening from a missing one, so now the batch is only refused, or the node fails the window.
 A first challenge costs the same whatever the batch's size: four openings from each of three nodes to every verifier. For a batch of a few pages that is more than the full check fetched.
+
+## What it gained
+
+`cargo xtask wan fill --seconds 15 --nodes 4`, with test-profile builds and the cheap seal, pinned to four cores of a busy machine. The builds ran alternately, and each run saved 550 to 710 MB. The figures are for all four verifiers together.
+
+| | before, two runs | after, three runs |
+|---|---|---|
+| bytes received for each lab byte | 39.8, 35.2 | 18.1, 18.1, 14.3 |
+| CPU seconds a GB | 191, 160 | 126, 134, 97 |
+
+The bytes include seals and pads, which come after or before any receipt. We did not count those before a receipt apart. They are 48 openings of under 4 KiB for each batch, so under one byte for each lab byte in any batch of 200 kB or more.
+
+**The target of 20 CPU seconds a GB is missed,** and so short a run cannot show how far, since consensus and slots cost the same however little is saved. In one profile of the new build, the decoding threads took 20% of the verifiers' time, and the runtime's threads 56%.
+The cheap gains that we saw in the decode path were small, and we made none: copies on the runtime's threads took 5%, and checking that a pad is all zeros 1%.

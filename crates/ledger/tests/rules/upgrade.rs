@@ -188,3 +188,31 @@ fn a_node_on_an_earlier_release_is_paid_but_gets_no_sector_or_repair_until_it_up
     world.windows_with_repair(2);
     assert!(world.holders(sector).contains(&spare));
 }
+
+#[test]
+fn only_batches_from_before_the_upgrade_may_be_opened_untied_whatever_release_a_node_names() {
+    let mut world = logged_world(tail_world::profile(), 3);
+    (0..3).for_each(|node| world.add_pads(node, 0..PADS));
+    let (old, _) = world.save_tail();
+    replay_and_migrate(&mut world);
+    let announce = |world: &mut World, release: Release| {
+        for node in 0..3 {
+            world.must(&key("node", node), Action::AnnounceRelease(release.clone()));
+        }
+    };
+    announce(&mut world, Release::current());
+    let (new, _) = world.save_tail();
+    announce(&mut world, Release::previous());
+    world.slots(world.ledger.rounds().count() as u32);
+
+    let mut is_tied = std::collections::BTreeSet::new();
+    let slot = world.ledger.round(world.next_slot()).unwrap();
+    for seed in 0..100 {
+        for summons in world.ledger.summonses(slot, &proof::Seed([seed; 32])) {
+            for (place, target) in summons.challenge.targets.iter().enumerate() {
+                is_tied.insert((target.replica.sector, summons.ties.contains_key(&place)));
+            }
+        }
+    }
+    assert_eq!(Vec::from_iter(is_tied), [(old, false), (new, true)]);
+}
