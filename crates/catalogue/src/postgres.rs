@@ -16,6 +16,8 @@ use super::sql::{Connection, Row, Value, exists, first, run};
 use super::{CatalogueError, Result, counts, marks, schema};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// A migration may build an index over every version.
+const SCHEMA_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// TCP waits twice as long after each loss, and would go on waiting long after a cut had healed. So
 /// a connection whose packets go unacknowledged is replaced. A server that is only busy is waited for.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
@@ -212,7 +214,10 @@ impl Connection for Postgres {
     fn change_schema(&self, statements: &str, version: i64) -> Result<()> {
         let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
         self.batch(LOCK_TIMEOUT)?;
-        self.batch(&SCHEMA_WORDS.iter().fold(statements.into(), translate))?;
+        let usual = self.timeout.replace(SCHEMA_TIMEOUT);
+        let changed = self.batch(&SCHEMA_WORDS.iter().fold(statements.into(), translate));
+        self.timeout.set(usual);
+        changed?;
         let sql = "INSERT INTO migrations SELECT generate_series(0, ?1 - 1) ON CONFLICT DO NOTHING";
         run(self, sql, (version,))
     }
