@@ -20,7 +20,11 @@ A fixed buffer for each body would be simpler, but thousands of stalled clients 
 
 **The allocator.** We had told glibc to unmap large buffers, because each thread's arena otherwise kept its own. So every segment was faulted in and cleared again.
 A pool of segments would not reach the buffers of the HTTP and encoding libraries, and was not built. mimalloc reuses memory between threads, on huge pages.
-In the same runs each node ended with 0.55 to 0.9 GiB where it had 1.9 to 2.2. The price is that a gateway holds more, and gives it back later.
+In the same runs each node ended with 0.55 to 0.9 GiB where it had 1.9 to 2.2. The price is that a gateway holds more: a file of 1.2 GB took it to 928 MiB, and ten idle seconds after reading that back it still had 822.
+That upload waited 82 s for the nodes, and cost 6.1 + 6.9 s a GB. Huge pages also made `calibrate` report four times a `rig` segment as its seal's memory, so it turns them off for such small segments.
+
+**What is left.** In that run a fifth of the upload's time was in the kernel's wake-ups. ChaCha20 was 9% of it, and 44% of the read.
+Its library's AVX-512 code took 0.16 s a GB against 0.73 in a benchmark by itself, but only `--cfg chacha20_avx512` in the compiler's flags turns it on.
 
 **A wrong guess.** We expected the spooling of whole bodies to matter most. But stock clients and `put` send large files in parts, which already leave while the rest arrive.
 To send a single put before its last byte is checked would let a broken upload cost the gateway storage, so it is still spooled whole.

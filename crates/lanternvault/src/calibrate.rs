@@ -11,6 +11,7 @@ use crate::output::Output;
 
 /// How long a seal is watched for, unless it is to be timed whole.
 const PATIENCE: Duration = Duration::from_secs(4);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[derive(clap::Args)]
 pub(crate) struct Calibrate {
@@ -49,6 +50,10 @@ impl Calibrate {
         let profile = find_profile(&self.profile)?;
         let kernel = self.kernel.unwrap_or_else(Kernel::fastest);
         let patience = if self.full { Duration::MAX } else { PATIENCE };
+        if profile.segment_bytes() < HUGE_PAGE_BYTES {
+            // Otherwise the memory figure would count whole huge pages against a smaller segment.
+            _ = rustix::thread::disable_transparent_huge_pages(true);
+        }
         let measured = Calibration::measure(kernel, &profile.seal, patience);
         let batch_mb = (kernel.lanes() * profile.segment_bytes()) as f64 / 1e6;
         let report = Report {
