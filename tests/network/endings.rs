@@ -395,6 +395,16 @@ async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     // The schema of b1aef5fb, whose last tables were made after the catalogue had rows.
     let mut sql = "DELETE FROM copies; PRAGMA user_version = 24;".to_owned();
     sql += "ALTER TABLE head RENAME doubted_below TO history;";
+    // These name the newer columns. The migration makes them again.
+    for table in ["head", "runs", "versions"] {
+        for event in ["insert", "update", "delete"] {
+            sql += &format!("DROP TRIGGER tally_{event}_{table};");
+        }
+    }
+    sql += "ALTER TABLE runs DROP commits; ALTER TABLE versions DROP checksum;";
+    for column in ["log_marks", "unheeded", "outwaited"] {
+        sql += &format!("ALTER TABLE head DROP {column};");
+    }
     for column in "unchecked_from settled_through was_current bookmark_history".split(' ') {
         sql += &format!("ALTER TABLE head ADD {column} INTEGER NOT NULL DEFAULT 0;");
     }
