@@ -20,7 +20,8 @@ RUNS = [(3, "soak"), (4, "repair"), (3, "names"), (3, "names --postgres"), (3, "
         (2, "restore"), (2, "orphans"), (2, "returns"), (2, "index"), (2, "dark"), (3, "narrow"), (2, "bereft"), (3, "hostile"), (2, "eclipses"),
         (4, "production"), (3, "forgers"), (2, "liars"), (2, "snobs"), (2, "leaks"), (2, "botched"), (2, "impostor"), (2, "wages"),
         (2, "replay"), (2, "replay --postgres"), (2, "pruned"), (2, "rollback"), (2, "rollback --postgres"), (2, "relapse"), (2, "fork"), (2, "blink"),
-        (2, "reopen"), (2, "reopen --postgres"), (2, "rolling"), (2, "rolling --postgres")]
+        (2, "reopen"), (2, "reopen --postgres"), (2, "rolling"), (2, "rolling --postgres"),
+        (2, "smudges"), (3, "shorthanded"), (3, "shorthanded --postgres"), (3, "clone"), (4, "bulk")]
 LIMIT_S = 1800
 Job = namedtuple("Job", "cores title argv folder number")
 

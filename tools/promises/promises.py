@@ -12,12 +12,12 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
-import recovery, upgrades
+import recovery, strains, upgrades
 from history import Check, content, load, outcome
 from network import ANONYMOUS, BASE_PORT, LEDGER, PART, QUICK, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
 from network import replace_ledger, say, send, start, until, xml
 
-SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS}
+SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS}
 # A verifier that is cut off confirms leases for five minutes, and after a handover a successor may have to outwait that.
 AFTER_HANDOVER_S = 400
 
@@ -1734,22 +1734,16 @@ def set_aside(net, count):
 
 @scenario
 def forgers(net):
-    """Nodes forge pads, pages and seals in turn, or hide them, and one verifier votes for them. No certificate may vouch for a forgery."""
-    tricks = ["honest", *net.rng.sample(tricks := ["faker", "smudger", "false-pad", "shirker", "hider", "skimper", "idler"], len(tricks))]
+    """Nodes forge pads, batches and seals in turn, or hide them, and one verifier votes for them. No certificate may vouch for a forgery."""
+    tricks = ["honest", *net.rng.sample(tricks := ["faker", "false-pad", "shirker", "hider", "skimper", "idler"], len(tricks))]
     net.launch(nodes=4 + len(tricks), regions=4 + len(tricks), **QUICK | dict(sector_segments=4, max_pads=16))
     spares = set_aside(net, len(tricks))
     net.corrupt("false-reports", spares)
 
-    def was_not_shown(node):
-        """Whether a verifier has asked it in vain for a batch."""
-        lines = (line for verifier in net.verifiers for line in (verifier.home / "log").read_text().splitlines())
-        pattern = rf'"a segment did not come"(?=.*"scope":"Batch").*"node":{net.standing(node)["index"]}\b'
-        return any(re.search(pattern, line) for line in lines)
-
     with net.load((2, net.race, 0.5), (1, net.look, 0.2)):
         for trick, node in zip(tricks, spares):
             staked, writes, named = net.standing(node)["collateral"], [], []
-            forfeit = lambda: staked - net.standing(node)["collateral"]
+            forfeit, sizes = lambda: staked - net.standing(node)["collateral"], recovery.log_sizes(net)
 
             def certified(write, sealed):
                 """What a receipt's certificates say that this node holds."""
@@ -1760,7 +1754,9 @@ def forgers(net):
             def has_cheated():
                 writes.extend(new := net.fill(2, lambda: 700_000))
                 named.extend(contents for write in new if outcome(write) == "saved" for contents in certified(write, False))
-                return named if trick in ("honest", "idler") else was_not_shown(node) if trick in ("shirker", "hider") else forfeit()
+                if reason := dict(faker="openings", shirker="openings", hider="silent").get(trick):
+                    return strains.missed_rounds(net, node, reason, sizes)
+                return named if trick in ("honest", "idler") else forfeit()
 
             with net.harm(f"cheat as `{trick}`", [node], lasting=True):
                 net.turn([node], trick)
