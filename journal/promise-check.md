@@ -17,10 +17,47 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
   The changed `disks --postgres` also held with seed 82014727, which had shown its race.
 - **One change before release 0.1 was not checked.** It undid [a rule for whose receipts an audit counts](bug-audit-left-out-a-second-key.md), in the command line alone.
 - **At e2e2317d, 44 runs were made, of 39 of the set's 73: 41 held, and [three broke](#the-run-at-e2e2317d).** Two of those lost acknowledged writes.
+- **Up to 17cb07ec, [part of the set ran](#the-runs-up-to-17cb07ec), and held,** including those three scenarios.
 
 In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
+
+## The runs up to 17cb07ec
+
+These followed the changes to witnesses, leases, masked copies, large files and overload. **31 runs held,** on three commits, of which only the last has all those changes. The binaries were an optimised test build, and the data was on a RAM disk.
+Two runs shared each set of four cores with other work, at load averages of 125 to about 700. No finished run was repeated. All 23 planted answers were caught.
+
+| commit | runs that held, with their seeds | promises last checked there, in whole or in part |
+|---|---|---|
+| 87a05428 | `blink` (6297905), `bulk` (6804547), `clone` (6761377), `cuts --postgres` (3477315), `eclipses` (700001), `forgers` (6284869), `halt --postgres` (2140148), `handover` (5679957), `masked` (3577835), `names --postgres` (6540822), `shorthanded --postgres` (3656102), `smudges` (3307734), `twins --postgres --gateways 1` (8451946) | P28, P32 to P34, P65, P90, P91, P106 |
+| fe7ab26e | `bulk` (4989468), `clone` (6638052), `cuts --postgres` (1557052), `names --postgres` (8947248), `rolling --postgres` (3251063), `twins` (9324099) | P2, P21, P39, P41, P43, P47, P57, P58, P92, P95, P96 |
+| 17cb07ec | `absence` (6492495), `bulk` (6230718), `cache` (8788370), `eclipses` (7777992), `forgers` (8300224), `races --postgres` (4394094), `reopen` (6692797), `safeguards` (9153179), `shorthanded --postgres` (5469083), `smudges` (8288241), `tenants` (3902681), `uploads` (7311944) | P1, P3 to P19, P22 to P25, P27, P29, P30, P37, P40, P42, P46, P53, P54, P56, P61, P70, P74, P75, P77, P78, P81 to P83, P94, P97, P99, P101, P102, P107, P109, P110 |
+
+**Not checked:** P20, P26, P31, P35, P36, P38, P44, P45, P48 to P52, P55, P59, P60, P62 to P64, P66 to P69, P71 to P73, P76, P79, P80, P84 to P89, P93, P98, P100, P103 to P105, P108, P111 to P114. These scenarios were not run: `amnesia`, `bereft`, `blackout`, `botched`, `buckets`, `cheat`, `chills`, `collude`, `dark`, `disks`, `flaps`, `fork`, `frozen`, `gaps`, `hostile`, `impostor`, `incomplete`, `index`, `leaks`, `liars`, `marking`, `mayhem`, `narrow`, `orphans`, `production`, `pruned`, `relapse`, `renewal`, `repair`, `replay`, `reseal`, `restore`, `returns`, `rollback`, `scar`, `settings`, `snobs`, `soak`, `term`, `wages`.
+
+- `blink` noticed all six of its rollbacks at 87a05428. `eclipses` held at seed 700001, which had broken before [the fix for needless doubts](bug-needless-doubts.md).
+- **P32 is still broken.** In `halt --postgres`, gateways that restarted during the halt served none of 1,948 reads. The scenario only notes that. [The argument about long halts](bug-long-halt-stops-reads.md) is sound, but covers neither this case nor that of a standby.
+- **P7 had a hole, found by reading.** If the lease was not confirmed in time, a write's 500, which means "perhaps saved", became a 503, which means "never saved". 6833aba1 fixes it. No run showed it.
+
+### What changed in the scenarios
+
+`forgers` required that a batch with false pages be in no certificate, and cost collateral. [Sampling](sampled-masked-copies.md) gives neither. A wholly false, missing or hidden batch must still be in no certificate, and an honest verifier must have seen it fail.
+The partly false one moved to `smudges`, where a slot must fault it after a receipt. That shows one catch, and not a rate. `shorthanded`, `clone` and `bulk` are new. The first try of `clone` stopped at a missing folder in the harness, before any takeover, and its seed was run again.
+Nobody else has reviewed these changes, and none of the new scenarios has been seen to fail on a faulty build.
+
+### Tests that changed since cce9cfd9
+
+They were reviewed by reading, up to 17cb07ec. Those of rollbacks are stricter. The lying verifier now repeats its votes, which weakens no assertion: with another verifier dead, no progress was promised. These ask for less:
+
+| change | what it no longer asks |
+|---|---|
+| [More time to commit a seal](bug-no-time-to-commit.md) | The bug was real, but the cure is a longer limit. The least time to seal goes from 2 slots to 9 in `absence`, from 2 to 7 in `eclipses`, and from 3 to 8 in most network tests. So their passing does not show that nodes seal sooner. `rig` and `production` are unchanged |
+| The cheaters' tests, with sampling | That a false batch forfeits collateral, or that one false page keeps a batch out of a certificate. The new test of false pages waits for one catch, so it bounds no rate |
+| `a_liar_gets_no_fake_batch_saved_and_costs_no_node_collateral` | That the liar has lied about that very batch |
+| `a_rotten_pad_that_masks_a_batch_is_sealed_again_and_costs_at_most_its_openings` | That a lent pad's rot faults nobody |
+| `reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends` | That reads outlast any halt, which was expected to fail |
+| `sending_a_batch_again_costs_no_write_unless_it_needs_mending` | That this holds for a segment's first batch |
 
 ## The run at e2e2317d
 
