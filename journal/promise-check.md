@@ -25,18 +25,18 @@ One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now 
 
 ## The runs up to 17cb07ec
 
-These followed the changes to witnesses, leases, masked copies, large files and overload. **31 runs held,** on three commits, of which only the last has all those changes. The binaries were an optimised test build, and the data was on a RAM disk.
-Two runs shared each set of four cores with other work, at load averages of 125 to about 700. No finished run was repeated. All 23 planted answers were caught.
+These followed the changes to witnesses, leases, masked copies, large files and overload. **36 runs held,** on three commits, of which only the last has all those changes. The binaries were an optimised test build, and the data was on a RAM disk.
+Two runs shared each set of four cores with other work, at load averages of 125 to over 680. No finished run was repeated. One of `term` (seed 1536823) was stopped for want of time. All 23 planted answers were caught.
 
 | commit | runs that held, with their seeds | promises last checked there, in whole or in part |
 |---|---|---|
-| 87a05428 | `blink` (6297905), `bulk` (6804547), `clone` (6761377), `cuts --postgres` (3477315), `eclipses` (700001), `forgers` (6284869), `halt --postgres` (2140148), `handover` (5679957), `masked` (3577835), `names --postgres` (6540822), `shorthanded --postgres` (3656102), `smudges` (3307734), `twins --postgres --gateways 1` (8451946) | P28, P32 to P34, P65, P90, P91, P106 |
-| fe7ab26e | `bulk` (4989468), `clone` (6638052), `cuts --postgres` (1557052), `names --postgres` (8947248), `rolling --postgres` (3251063), `twins` (9324099) | P2, P21, P39, P41, P43, P47, P57, P58, P92, P95, P96 |
-| 17cb07ec | `absence` (6492495), `bulk` (6230718), `cache` (8788370), `eclipses` (7777992), `forgers` (8300224), `races --postgres` (4394094), `reopen` (6692797), `safeguards` (9153179), `shorthanded --postgres` (5469083), `smudges` (8288241), `tenants` (3902681), `uploads` (7311944) | P1, P3 to P19, P22 to P25, P27, P29, P30, P37, P40, P42, P46, P53, P54, P56, P61, P70, P74, P75, P77, P78, P81 to P83, P94, P97, P99, P101, P102, P107, P109, P110 |
+| 87a05428 | `blink` (6297905), `bulk` (6804547), `clone` (6761377), `cuts --postgres` (3477315), `eclipses` (700001), `forgers` (6284869), `halt --postgres` (2140148), `handover` (5679957), `masked` (3577835), `names --postgres` (6540822), `shorthanded --postgres` (3656102), `smudges` (3307734), `twins --postgres --gateways 1` (8451946) | P28, P32 to P34, P65 |
+| fe7ab26e | `bulk` (4989468), `clone` (6638052), `cuts --postgres` (1557052), `names --postgres` (8947248), `rolling --postgres` (3251063), `twins` (9324099) | P21, P39, P41, P43, P47, P57, P58, P92, P95, P96 |
+| 17cb07ec | `absence` (6492495), `blink` (6546177), `bulk` (6230718), `cache` (8788370), `eclipses` (7777992), `forgers` (8300224), `fork` (6547946), `races --postgres` (4394094), `reopen` (6692797), `replay` (1781576), `safeguards` (9153179), `shorthanded --postgres` (5469083), `smudges` (8288241), `tenants` (3902681), `uploads` (7311944), `wages` (3006776), `wages` (3824811) | P1 to P19, P22 to P25, P27, P29, P30, P37, P40, P42, P46, P53, P54, P56, P60, P61, P70, P74, P75, P77 to P79, P81 to P83, P87 to P91, P94, P97, P99, P101, P102, P106, P107, P109, P110 |
 
-**Not checked:** P20, P26, P31, P35, P36, P38, P44, P45, P48 to P52, P55, P59, P60, P62 to P64, P66 to P69, P71 to P73, P76, P79, P80, P84 to P89, P93, P98, P100, P103 to P105, P108, P111 to P114. These scenarios were not run: `amnesia`, `bereft`, `blackout`, `botched`, `buckets`, `cheat`, `chills`, `collude`, `dark`, `disks`, `flaps`, `fork`, `frozen`, `gaps`, `hostile`, `impostor`, `incomplete`, `index`, `leaks`, `liars`, `marking`, `mayhem`, `narrow`, `orphans`, `production`, `pruned`, `relapse`, `renewal`, `repair`, `replay`, `reseal`, `restore`, `returns`, `rollback`, `scar`, `settings`, `snobs`, `soak`, `term`, `wages`.
+**Not checked:** P20, P26, P31, P35, P36, P38, P44, P45, P48 to P52, P55, P59, P62 to P64, P66 to P69, P71 to P73, P76, P80, P84 to P86, P93, P98, P100, P103 to P105, P108, P111 to P114. These scenarios were not run: `amnesia`, `bereft`, `blackout`, `botched`, `buckets`, `cheat`, `chills`, `collude`, `dark`, `disks`, `flaps`, `frozen`, `gaps`, `hostile`, `impostor`, `incomplete`, `index`, `leaks`, `liars`, `marking`, `mayhem`, `narrow`, `orphans`, `production`, `pruned`, `relapse`, `renewal`, `repair`, `reseal`, `restore`, `returns`, `rollback`, `scar`, `settings`, `snobs`, `soak`, `term`.
 
-- `blink` noticed all six of its rollbacks at 87a05428. `eclipses` held at seed 700001, which had broken before [the fix for needless doubts](bug-needless-doubts.md).
+- `blink` noticed all six of its rollbacks in both runs. `eclipses` held at seed 700001, which had broken before [the fix for needless doubts](bug-needless-doubts.md).
 - **P32 is still broken.** In `halt --postgres`, gateways that restarted during the halt served none of 1,948 reads. The scenario only notes that. [The argument about long halts](bug-long-halt-stops-reads.md) is sound, but covers neither this case nor that of a standby.
 - **P7 had a hole, found by reading.** If the lease was not confirmed in time, a write's 500, which means "perhaps saved", became a 503, which means "never saved". 6833aba1 fixes it. No run showed it.
 
