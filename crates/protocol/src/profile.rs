@@ -320,6 +320,21 @@ impl Profile {
         (self.window_slots / 4).max(1)
     }
 
+    /// For how long one payment of rent keeps an unused lane open.
+    pub fn lane_rent_ticks(&self) -> u32 {
+        2 * self.window_slots
+    }
+
+    /// The rent for that long, while at most half of each node's pads are lent.
+    pub fn lane_rent(&self) -> Credits {
+        self.price(1, 2)
+    }
+
+    /// What each batch in a lane costs after the first. A lane prepays one for each page.
+    pub fn batch_fee(&self) -> Credits {
+        self.prices.kib_fee.share(1, 100)
+    }
+
     /// How long the seals themselves may take. A node takes on no more than it can seal in this time.
     pub fn sealing_time(&self) -> Duration {
         self.window() / 4

@@ -120,4 +120,6 @@ pub enum Stage {
     Committed,
     /// Its seal has passed. Rounds that are still open may challenge the masked pages.
     Sealed,
+    /// Its lane is open or frozen, and the ledger knows of no batch in it. The node may hold some.
+    Unused,
 }

@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, Release, ReplicaId, SectorId, SegmentSet,
-    Signed, Statement, Tick, Verifier, Vote, Window,
+    Credits, LaneId, LeaseId, Masked, PadId, PublicKey, REPLICAS, Release, ReplicaId, SectorId,
+    SegmentSet, Signed, Statement, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -141,6 +141,12 @@ pub enum Action {
     /// A node has these segments of a degraded sector, in copies that the ledger does not list. They
     /// are listed as a source once verifiers have read them.
     OfferSegments { sector: SectorId, segments: SegmentSet },
+
+    /// A sector's owner opens its next segment as a lane, under the lease that its key has now, if
+    /// any. For a lane that is open and unused, this pays the rent anew.
+    OpenLane { lane: LaneId, lease: Option<LeaseId> },
+    /// A lane's owner, or one of its nodes, has it closed. Freezing it again changes nothing.
+    Freeze(LaneId),
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -144,7 +144,9 @@ impl Ledger {
             Action::Redeem(replicas) => self.redeem(author, &replicas),
             Action::AnnounceRelease(release) => self.announce_release(author, release),
             Action::Evict { node } => self.evict(author, node),
-            Action::Vote(_) => Err(Rejection::Unauthorised),
+            Action::OpenLane { .. } | Action::Freeze(_) | Action::Vote(_) => {
+                Err(Rejection::Unauthorised)
+            }
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
             Action::AwaitLease => self.await_lease(author),
@@ -172,6 +174,7 @@ impl Ledger {
                 self.inspection(scope, replica).is_none_or(|it| it.has_vote(seat))
             }
             Vote::Started(_) => false,
+            Vote::Advance(..) | Vote::Tip(..) | Vote::Journal { .. } => true,
         }
     }
 
@@ -186,6 +189,7 @@ impl Ledger {
                 self.inspected(seat, (scope, replica), serial, finding);
             }
             Vote::Started(run) => drop(self.head.runs.insert(seat, run)),
+            Vote::Advance(..) | Vote::Tip(..) | Vote::Journal { .. } => {}
         }
     }
 

@@ -6,6 +6,7 @@ mod debt;
 mod fresh;
 mod holding;
 mod inspection;
+mod lane;
 mod lease;
 mod node;
 mod pad;
@@ -37,6 +38,8 @@ pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
+pub(crate) use lane::Journal;
+pub use lane::Lane;
 pub(crate) use lease::Lease;
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
@@ -266,6 +269,10 @@ tables! {
     66 fresh: FreshKey => Fresh,
     /// Replicas with fresh bytes that lost their seats in this window.
     67 fresh_departed: ReplicaId => (),
+    /// The lanes that have not closed.
+    68 lanes: SectorId => Lane,
+    /// By verifier.
+    69 journals: PublicKey => Journal,
 }
 
 impl Ledger {
