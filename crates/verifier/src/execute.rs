@@ -209,6 +209,7 @@ async fn execute(
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);
 
+        blocks.hold_handover(ledger.lanes().next().is_some());
         let block = tokio::select! {
             biased;
             block = blocks.next() => block?,
@@ -239,6 +240,9 @@ pub(crate) async fn apply(
     let execute = move || {
         let before = ledger.clone();
         let Block { height, digest, transactions, .. } = &block;
+        if block.is_handover_due {
+            ledger.expect_handover();
+        }
         let applied = if block.handover {
             let applied = ledger.hand_over(*height, *digest, transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");

@@ -1,11 +1,11 @@
 //! What the ledger wants of its verifiers: rounds to run and inspections to make.
 
-use proof::{Commitment, Dice, Layout, Pick, Seed, challenge};
+use proof::{Commitment, Dice, Pick, Seed, challenge};
 use protocol::calls::node::{Challenge, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
 use crate::rules::Draw;
-use crate::state::{Claim, Debut, Place, Purpose, Sector};
+use crate::state::{Debut, Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -82,14 +82,8 @@ impl Ledger {
     }
 
     fn first_targets(&self, id: NodeId, debut: &Debut, seed: &Seed) -> Vec<Target> {
-        let Debut { claim, replica, ref segments, .. } = *debut;
+        let Debut { replica, ref segments, .. } = *debut;
         let key = &self.tables.nodes[id].key.0;
-        if let Claim::Batch { placed, pad } = claim {
-            let mut dice = Dice::new(seed, "first challenge of a batch", key);
-            let leaves = Layout::PAGE.leaves(placed.batch.pages);
-            let target = |_| Target::masked(replica, placed, pad, dice.below(leaves));
-            return (0..challenge::FIRST_LEAVES_PER_SEGMENT).map(target).collect();
-        }
         let leaves =
             challenge::first(seed, key, replica.sector.0, segments.clone(), &self.layout());
         leaves.into_iter().map(|leaf| Target::sealed(replica, segments.end, leaf)).collect()

@@ -3,7 +3,6 @@
 //! Every rule checks all that it needs before it writes anything, so a rejected transaction leaves
 //! nothing behind but its outcome.
 
-mod batch;
 mod block;
 mod checked;
 mod copyset;
@@ -17,6 +16,7 @@ mod evidence;
 mod fast_forward;
 mod fresh;
 mod inspection;
+mod lane;
 mod lease;
 mod maintenance;
 mod membership;
@@ -27,6 +27,7 @@ mod placement;
 mod precheck;
 mod redemption;
 mod release;
+mod rent;
 mod repair;
 mod replacement;
 mod reserve;
@@ -41,7 +42,7 @@ mod tail;
 mod toll;
 mod window;
 
-use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
+use protocol::{Action, Effect, LaneId, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
 pub use block::Applied;
@@ -133,9 +134,9 @@ impl Ledger {
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),
-            Action::AppendBatch(masked) => self.append_batch(author, &masked),
+            Action::AppendBatch(_) => Err(Rejection::Malformed),
             Action::CompleteSegment { sector, segment } => {
-                self.complete_own_segment(author, sector, segment)
+                self.freeze_own_lane(author, LaneId { sector, segment })
             }
             Action::CommitSeals(commits) => self.commit_seals(author, &commits),
             Action::AnnounceMaintenance { node, windows } => {
@@ -144,9 +145,9 @@ impl Ledger {
             Action::Redeem(replicas) => self.redeem(author, &replicas),
             Action::AnnounceRelease(release) => self.announce_release(author, release),
             Action::Evict { node } => self.evict(author, node),
-            Action::OpenLane { .. } | Action::Freeze(_) | Action::Vote(_) => {
-                Err(Rejection::Unauthorised)
-            }
+            Action::OpenLane { lane, lease } => self.open_lane(author, lane, lease),
+            Action::Freeze(lane) => self.freeze_own_lane(author, lane),
+            Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
             Action::AwaitLease => self.await_lease(author),
@@ -174,7 +175,9 @@ impl Ledger {
                 self.inspection(scope, replica).is_none_or(|it| it.has_vote(seat))
             }
             Vote::Started(_) => false,
-            Vote::Advance(..) | Vote::Tip(..) | Vote::Journal { .. } => true,
+            Vote::Advance(lane, ref shown) => !self.wants_advance(seat, lane, shown),
+            Vote::Tip(lane, _) => !self.wants_tip(seat, lane),
+            Vote::Journal { id, replaces } => !self.wants_journal(seat, id, replaces),
         }
     }
 
@@ -189,7 +192,9 @@ impl Ledger {
                 self.inspected(seat, (scope, replica), serial, finding);
             }
             Vote::Started(run) => drop(self.head.runs.insert(seat, run)),
-            Vote::Advance(..) | Vote::Tip(..) | Vote::Journal { .. } => {}
+            Vote::Advance(lane, shown) => self.advance_lane(seat, lane, &shown),
+            Vote::Tip(lane, shown) => self.count_tip(seat, lane, shown.as_ref()),
+            Vote::Journal { id, replaces } => self.begin_journal(seat, id, replaces),
         }
     }
 

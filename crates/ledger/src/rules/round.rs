@@ -58,7 +58,7 @@ impl Ledger {
     fn accept_beacon(&mut self, seat: usize, id: RoundId, beacon: NetworkSignature) -> bool {
         let round = &self.tables.rounds[id];
         if round.beacon.is_none() && !round.forgers.contains(&seat) {
-            if self.is_beacon(&round.opened, &beacon) {
+            if self.is_certified(&round.opened, &beacon) {
                 self.tables.rounds[id].beacon = Some(beacon);
             } else {
                 self.tables.rounds[id].forgers.insert(seat);

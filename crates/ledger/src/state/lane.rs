@@ -21,7 +21,7 @@ pub struct Lane {
     pub(crate) tips: BTreeSet<usize>,
     /// Those that have lost their journals since it opened.
     pub(crate) excluded: BTreeSet<usize>,
-    /// Those that have shown a false lock certificate. Their advances are not checked again.
+    /// Those that have shown a false lock certificate. Their votes are not checked again.
     pub(crate) forgers: BTreeSet<usize>,
     /// Whether its sector closes with it.
     pub(crate) ends_sector: bool,
@@ -43,6 +43,12 @@ pub(crate) struct Unused {
     /// The rent for [`protocol::Profile::lane_rent_ticks`], which end at `expires`.
     pub(crate) rent: Credits,
     pub(crate) expires: Tick,
+}
+
+impl Unused {
+    pub(crate) fn held(&self) -> Credits {
+        self.price + self.surcharge + self.rent
+    }
 }
 
 impl Lane {

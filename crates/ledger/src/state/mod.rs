@@ -38,8 +38,8 @@ pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
-pub(crate) use lane::Journal;
 pub use lane::Lane;
+pub(crate) use lane::{Journal, Unused};
 pub(crate) use lease::Lease;
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
@@ -52,8 +52,7 @@ pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 pub(crate) use tail::{
-    BatchAppend, BatchKey, Commit, MaskedCopy, MaskedSegment, ReplicaTail, SavedBatch, SealCheck,
-    SlotCount, Tail,
+    BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
 };
 
 use crate::{Genuine, RULES_VERSION};
@@ -87,6 +86,8 @@ pub(crate) struct Head {
     pub(crate) lap: Lap,
     pub(crate) committee: Committee,
     pub(crate) next_committee: Option<Committee>,
+    /// Whether consensus is only waiting for the lanes to close before it hands over.
+    pub(crate) is_handover_due: bool,
     /// The key that now has the treasury's powers and takes the fees.
     pub(crate) treasury: PublicKey,
     /// The key that the treasury has named as its successor, until that key accepts.
@@ -113,6 +114,9 @@ pub(crate) struct Head {
     pub(crate) next_turn: Option<Turn>,
     /// How many repairs had been done when the queue was last empty.
     pub(crate) repairs_before_flood: u64,
+    /// Batches saved up to this round were checked whole under the previous rules. Their nodes may
+    /// run that release still, and so need only open them against their commitments.
+    pub(crate) sampled_after: RoundId,
     pub(crate) totals: Totals,
 }
 
@@ -257,8 +261,6 @@ tables! {
     /// Sectors that were open in a backup that release 0.1 restored. See [`PastRestores`].
     90 open_at_backup: SectorId => (),
     60 pads: PoolOf => PadPool,
-    /// At most one for each sector.
-    61 batch_appends: SectorId => BatchAppend,
     /// Shared, so that a change to one does not copy the others on its page.
     62 tails: SectorId => Arc<Tail>,
     63 batches: BatchKey => SavedBatch,
@@ -291,6 +293,7 @@ impl Ledger {
             lap: Lap::default(),
             committee: genesis.committee.clone(),
             next_committee: None,
+            is_handover_due: false,
             treasury: genesis.treasury,
             next_treasury: None,
             runs: BTreeMap::new(),
@@ -306,6 +309,7 @@ impl Ledger {
             next_retired: SectorId(0),
             next_turn: None,
             repairs_before_flood: 0,
+            sampled_after: RoundId(0),
             totals: Totals::default(),
         };
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
