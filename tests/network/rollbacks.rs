@@ -164,11 +164,11 @@ async fn a_forged_or_stale_mark_stops_no_verifier() {
             client.call(peer, &Now, PATIENCE).await.unwrap();
             codec::decode::<Signed<LogMark>>(cookies.received.get().unwrap()).unwrap()
         };
-        let LogMark { height, block, run } = stale.statement;
+        let LogMark { height, block, .. } = stale.statement;
         for (height, block) in
             [(height, [7; 32]), (height + 1, block), (u64::MAX, block), (0, block)]
         {
-            let statement = LogMark { height, block, run };
+            let statement = LogMark { height, block, ..stale.statement };
             show(&Signed { statement, ..stale.clone() }).await;
             show(&Signed::new(statement, &network.genesis().key, &SecretKey::generate())).await;
         }

@@ -103,7 +103,11 @@ fn values() -> Vec<(&'static str, Vec<u8>)> {
         ("commit seals", transaction(Action::CommitSeals(vec![commit]))),
         ("give up", transaction(Action::GiveUp(vec![REPLICA]))),
         ("redeem", transaction(Action::Redeem(vec![REPLICA]))),
-        ("log mark", LogMark { height: 2300, block: [24; 32], run: 25 }.to_sign(&NETWORK)),
+        (
+            "log mark",
+            LogMark { height: 2300, block: [24; 32], run: 25, journal: 26, writes: 27 }
+                .to_sign(&NETWORK),
+        ),
         (
             "announce release",
             transaction(Action::AnnounceRelease(Release { version: "0.2.0".into(), rules: 10 })),

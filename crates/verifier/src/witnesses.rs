@@ -49,7 +49,7 @@ pub(crate) struct Witnesses {
     writing: tokio::sync::Mutex<()>,
     added: Notify,
     height: AtomicU64,
-    run: u64,
+    pub(crate) run: u64,
     /// The last marks that we have signed, lowest first.
     recent: Mutex<VecDeque<Mark>>,
 }
@@ -82,9 +82,20 @@ impl Witnesses {
 
     /// Signs a mark on a block that we are about to answer from.
     pub(crate) fn sign(&self, block: &Anchor, network: &Network) {
-        let mark = LogMark { height: block.height(), block: block.digest(), run: self.run };
-        let mark = Signed::new(mark, &network.genesis().key, network.key());
+        let (height, block) = (block.height(), block.digest());
+        self.advance(network, |last| LogMark { height, block, ..last });
+    }
+
+    /// Signs a mark on a write to the journal of lanes, before any vote that rests on it leaves.
+    pub(crate) fn mark_journal(&self, journal: u64, writes: u64, network: &Network) {
+        self.advance(network, |last| LogMark { journal, writes, ..last });
+    }
+
+    fn advance(&self, network: &Network, next: impl FnOnce(LogMark) -> LogMark) {
         let mut recent = lock(&self.recent);
+        let first = LogMark { run: self.run, ..LogMark::default() };
+        let mark = next(recent.back().map_or(first, |last| last.statement));
+        let mark = Signed::new(mark, &network.genesis().key, network.key());
         if recent.len() == RECENT_MARKS {
             recent.pop_front();
         }
@@ -99,7 +110,8 @@ impl Witnesses {
     /// Whether this is one of our latest marks.
     pub(crate) fn is_recent(&self, mark: &Mark) -> bool {
         let recent = lock(&self.recent);
-        let place = recent.binary_search_by_key(&mark.statement.height, |it| it.statement.height);
+        let place =
+            recent.binary_search_by_key(&mark.statement.position(), |it| it.statement.position());
         place.is_ok_and(|place| recent[place] == *mark)
     }
 
@@ -217,6 +229,8 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     if !is_ours(shared, &mark) {
         return true;
     }
+    shared.lanes.check_against(&mark.statement, witnesses.run);
+    shared.lanes.synced().await;
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
     {

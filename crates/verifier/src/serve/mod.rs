@@ -1,6 +1,7 @@
 //! Every call that a verifier answers.
 
 mod call_back;
+mod lanes;
 mod ration;
 mod uplink;
 mod watchlist;
@@ -25,7 +26,7 @@ use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
-use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf, Uncertified};
+use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
@@ -62,6 +63,7 @@ pub(crate) struct Desk {
     watchlist: Arc<Watchlist>,
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
+    lanes: lanes::Caches,
 }
 
 pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
@@ -74,6 +76,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         prompt_calls,
         watchlist,
         committee: Mutex::default(),
+        lanes: <_>::default(),
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);
@@ -84,7 +87,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .know(move |key| desk.vouches_for(*key))
         .route(submit)
         .route(certify)
-        .route(certify_batch)
+        .route(lanes::commit)
+        .route(lanes::open)
+        .route(lanes::certify_batch)
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
@@ -189,15 +194,11 @@ async fn certify(
     caller: PublicKey,
     call: Certify,
 ) -> Option<Result<Endorsed<Saved>, Refused>> {
-    desk.certify(caller, |ledger| ledger.saved(&call)).await
-}
-
-async fn certify_batch(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    call: CertifyBatch,
-) -> Option<Result<Endorsed<Saved>, Uncertified>> {
-    desk.certify(caller, |ledger| ledger.saved_batch(&call)).await
+    let ration = desk.ration(caller);
+    match desk.wait_for(&ration, |head| Some((head.ledger.saved(&call)?, head.clone()))).await? {
+        (Ok(saved), head) => desk.endorse(&ration, head, saved).await.map(Ok),
+        (Err(refused), _) => Some(Err(refused)),
+    }
 }
 
 async fn certify_committee(
@@ -358,19 +359,6 @@ impl Desk {
             }
         };
         timeout(LONG_POLL, found).await.ok()
-    }
-
-    /// Waits for the ledger's last word on some bytes, and signs it if they were saved.
-    async fn certify<E>(
-        &self,
-        caller: PublicKey,
-        outcome: impl Fn(&Ledger) -> Option<Result<Saved, E>>,
-    ) -> Option<Result<Endorsed<Saved>, E>> {
-        let ration = self.ration(caller);
-        match self.wait_for(&ration, |head| Some((outcome(&head.ledger)?, head.clone()))).await? {
-            (Ok(saved), head) => self.endorse(&ration, head, saved).await.map(Ok),
-            (Err(refused), _) => Some(Err(refused)),
-        }
     }
 
     fn take_place<'a>(&self, places: &'a Semaphore) -> Option<impl Drop + use<'a>> {
