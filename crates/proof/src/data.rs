@@ -15,6 +15,7 @@ use crate::sector::Node;
 
 /// Ranges are proved in whole chunks of this size.
 pub const CHUNK_BYTES: usize = blake3::CHUNK_LEN;
+const CHUNKS_PER_PAGE: u32 = (PAGE_BYTES / CHUNK_BYTES) as u32;
 
 codec::byte_string!(
     /// Binds the plaintext of a batch or a segment. A batch's is the ordinary BLAKE3 hash, as `b3sum`
@@ -70,11 +71,39 @@ impl DataTree {
 
     fn hashes(&self, chunks: &Range<u32>, side: Side) -> Result<Vec<Node>, Error> {
         let cut = Cut::new(self.0[0].len() * CHUNK_BYTES, chunks)?;
-        let hash = |part: &Range<u32>| {
-            let height = part.len().next_power_of_two().ilog2();
-            self.0[height as usize][(part.start >> height) as usize]
+        Ok(cut.on(side).map(|part| subtree_hash(&self.0, part.start, part.len())).collect())
+    }
+}
+
+fn subtree_hash(levels: &[Vec<Hash>], first_leaf: u32, leaves: usize) -> Node {
+    let height = leaves.next_power_of_two().ilog2();
+    Node(levels[height as usize][(first_leaf >> height) as usize])
+}
+
+/// The part of a [`DataTree`] from the pages up, which is a quarter of it. With one page in hand it
+/// proves any chunk of that page.
+#[derive(Clone)]
+pub struct PageTree(Vec<Vec<Hash>>);
+
+impl From<&DataTree> for PageTree {
+    fn from(tree: &DataTree) -> Self {
+        Self(tree.0[CHUNKS_PER_PAGE.ilog2() as usize..].to_vec())
+    }
+}
+
+impl PageTree {
+    /// The proof for one chunk, given its page. [`Error::Mismatch`] means that the page is wrong.
+    pub fn prove(&self, chunk: u32, page: &[u8]) -> Result<RangeProof, Error> {
+        let cut = Cut::new(self.0[0].len() * PAGE_BYTES, &(chunk..chunk.saturating_add(1)))?;
+        check_length(page.len(), PAGE_BYTES)?;
+        let number = chunk / CHUNKS_PER_PAGE;
+        let DataTree(within) = DataTree::over(page, number * CHUNKS_PER_PAGE);
+        ensure(within[within.len() - 1][0] == self.0[0][number as usize], Error::Mismatch)?;
+        let hash = |part: &Range<u32>| match part.len() / CHUNKS_PER_PAGE as usize {
+            0 => subtree_hash(&within, part.start % CHUNKS_PER_PAGE, part.len()),
+            pages => subtree_hash(&self.0, part.start / CHUNKS_PER_PAGE, pages),
         };
-        Ok(cut.on(side).map(hash).map(Node).collect())
+        Ok(RangeProof(cut.on(Side::Outside).map(hash).collect()))
     }
 }
 

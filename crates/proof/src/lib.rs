@@ -35,14 +35,16 @@ mod layout;
 mod mask;
 mod opening;
 mod sector;
+mod tie;
 mod tree;
 
 pub use batch::{Batch, BatchPath};
 pub use challenge::Pick;
-pub use data::{CHUNK_BYTES, DataRoot, DataTree, RangeDigest, RangeProof};
+pub use data::{CHUNK_BYTES, DataRoot, DataTree, PageTree, RangeDigest, RangeProof};
 pub use dice::{Dice, Seed};
 pub use error::Error;
 pub use layout::{BLOCK_BYTES, LEAF_BYTES, Layout, PAGE_BYTES, SealedRoot};
 pub use mask::{Mask, PageRoots};
 pub use opening::{Claim, Opening};
 pub use sector::{Commitment, SectorRoot, SegmentPath};
+pub use tie::{MaskedTrees, Tie};

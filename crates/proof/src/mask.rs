@@ -15,16 +15,18 @@ use aes::cipher::{Array, BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use crate::error::{check_length, ensure};
 use crate::layout::leaf_tree;
 use crate::sector::replica_tree;
-use crate::{Batch, Commitment, Error, LEAF_BYTES, Layout, Opening, PAGE_BYTES, SealedRoot};
+use crate::{
+    Batch, CHUNK_BYTES, Commitment, Error, LEAF_BYTES, Layout, Opening, PAGE_BYTES, SealedRoot,
+};
 
 const AES_BLOCK_BYTES: usize = 16;
 const BLOCKS_PER_PAGE: usize = PAGE_BYTES / AES_BLOCK_BYTES;
 
 /// The two keys that mask one batch in one place on one node. They are public.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Mask {
-    outer: Aes256,
-    tweak: Aes256,
-    size_bytes: usize,
+    keys: [[u8; 32]; 2],
+    pub(crate) batch: Batch,
 }
 
 impl Mask {
@@ -38,42 +40,50 @@ impl Mask {
             .update(place)
             .finalize_xof()
             .fill(keys.as_flattened_mut());
-        let [outer, tweak] = keys.map(|key| Aes256::new(&key.into()));
-        Self { outer, tweak, size_bytes: batch.size_bytes() }
+        Self { keys, batch: *batch }
     }
 
     /// Turns the batch into its masked form, in place. `pad` is the pad's pages at the batch's place.
     pub fn apply(&self, pad: &[u8], bytes: &mut [u8]) -> Result<(), Error> {
-        self.for_each_page(pad, bytes, |page, pad, tweaks| {
+        check_length(bytes.len(), self.batch.size_bytes())?;
+        self.for_each_page(0, pad, bytes, |outer, page, pad, tweaks| {
             xor(page, tweaks);
-            self.outer.encrypt_blocks(Array::cast_slice_from_core_mut(page.as_chunks_mut().0));
+            outer.encrypt_blocks(Array::cast_slice_from_core_mut(page.as_chunks_mut().0));
             xor(page, pad);
         })
     }
 
     /// Undoes [`Self::apply`]. Wrong input gives noise and no error, so check the batch's hash.
     pub fn remove(&self, pad: &[u8], bytes: &mut [u8]) -> Result<(), Error> {
-        self.for_each_page(pad, bytes, |page, pad, tweaks| {
+        check_length(bytes.len(), self.batch.size_bytes())?;
+        self.remove_at(0, pad, bytes)
+    }
+
+    /// The same for some whole chunks, from this chunk of the batch on.
+    pub fn remove_at(&self, first_chunk: u32, pad: &[u8], bytes: &mut [u8]) -> Result<(), Error> {
+        self.for_each_page(first_chunk, pad, bytes, |outer, page, pad, tweaks| {
             xor(page, pad);
-            self.outer.decrypt_blocks(Array::cast_slice_from_core_mut(page.as_chunks_mut().0));
+            outer.decrypt_blocks(Array::cast_slice_from_core_mut(page.as_chunks_mut().0));
             xor(page, tweaks);
         })
     }
 
     fn for_each_page(
         &self,
+        first_chunk: u32,
         pad: &[u8],
         bytes: &mut [u8],
-        change: impl Fn(&mut [u8], &[u8], &[u8]),
+        change: impl Fn(&Aes256, &mut [u8], &[u8], &[u8]),
     ) -> Result<(), Error> {
-        check_length(pad.len(), self.size_bytes)?;
-        check_length(bytes.len(), self.size_bytes)?;
+        check_length(pad.len(), bytes.len())?;
+        let [outer, tweak] = self.keys.map(|key| Aes256::new(&key.into()));
+        let first_block = first_chunk as usize * (CHUNK_BYTES / AES_BLOCK_BYTES);
         let pages = bytes.chunks_mut(PAGE_BYTES).zip(pad.chunks(PAGE_BYTES));
-        for (number, (page, pad)) in pages.enumerate() {
-            let counter = |block| ((number * BLOCKS_PER_PAGE + block) as u128).to_le_bytes();
+        for (start, (page, pad)) in (first_block..).step_by(BLOCKS_PER_PAGE).zip(pages) {
+            let counter = |block| ((start + block) as u128).to_le_bytes();
             let mut tweaks: [_; BLOCKS_PER_PAGE] = std::array::from_fn(counter);
-            self.tweak.encrypt_blocks(Array::cast_slice_from_core_mut(&mut tweaks));
-            change(page, pad, tweaks.as_flattened());
+            tweak.encrypt_blocks(Array::cast_slice_from_core_mut(&mut tweaks));
+            change(&outer, page, pad, tweaks.as_flattened());
         }
         Ok(())
     }
@@ -86,7 +96,7 @@ fn xor(bytes: &mut [u8], other: &[u8]) {
 /// The root of each page of a masked batch. With them, one opening costs one read of one page.
 ///
 /// A masked batch is committed to and opened like a replica whose segments are single pages, so
-/// its openings are checked with [`Layout::PAGE`].
+/// its leaves are counted with [`Layout::PAGE`]. A [`crate::Tie`] shows that they are the right ones.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PageRoots(pub Vec<SealedRoot>);
 

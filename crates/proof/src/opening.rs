@@ -49,6 +49,12 @@ impl Opening {
         LEAF_BYTES + height * HASH_BYTES
     }
 
+    /// The part of a masked opening that leads to the commitment of a batch with so many pages.
+    #[must_use]
+    pub fn without_tie(&self, pages: u32) -> Self {
+        Self(self.0.slice(..self.0.len().min(Self::size_bytes(&Layout::PAGE, pages))))
+    }
+
     /// Checks that this is leaf `leaf` of a replica with this commitment and so many segments.
     pub fn verify(
         &self,

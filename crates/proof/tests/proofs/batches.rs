@@ -1,7 +1,8 @@
 //! Batches of any length, the segments that they share, and their masked form.
 
 use proof::{
-    Batch, BatchPath, CHUNK_BYTES, DataRoot, DataTree, Layout, Mask, PAGE_BYTES, PageRoots,
+    Batch, BatchPath, CHUNK_BYTES, DataRoot, DataTree, Layout, Mask, MaskedTrees, Opening,
+    PAGE_BYTES, PageRoots, Tie,
 };
 
 fn noise(name: &str, pages: usize) -> Vec<u8> {
@@ -119,4 +120,69 @@ fn every_leaf_of_a_masked_batch_opens_and_a_corrupt_page_does_not() {
         assert!(opening.verify(&roots.commitment(), &Layout::PAGE, 3, leaf ^ 1).is_err());
     }
     assert!(roots.open(0, &noise("corrupt", 1)).is_err());
+}
+
+/// A pad, a batch of so many pages in the middle of it, and its true masked copy.
+fn tied(pages: usize) -> (Tie, [Vec<u8>; 3]) {
+    let (pad, plaintext) = (noise("pad", 16), noise("batch", pages));
+    let batch = Batch::of(2, &plaintext).unwrap();
+    let tie = Tie { mask: Mask::new(b"here", &batch), pad_root: DataRoot::of(&pad) };
+    let mut copy = plaintext.clone();
+    tie.mask.apply(&pad[batch.bytes()], &mut copy).unwrap();
+    (tie, [copy, pad, plaintext])
+}
+
+#[test]
+fn every_leaf_of_a_true_copy_opens_from_two_pages_and_no_altered_opening_passes() {
+    for pages in [1, 2, 3, 7] {
+        let (tie, [copy, pad, plaintext]) = tied(pages);
+        let [pad_tree, batch_tree] =
+            [&pad, &plaintext].map(|it| (&DataTree::build(it).unwrap()).into());
+        let roots = PageRoots::of(&copy);
+        let trees =
+            MaskedTrees { mask: tie.mask, copy: &roots, pad: &pad_tree, plaintext: &batch_tree };
+        let passes =
+            |it: &Opening, leaf| tie.verify(it, &roots.commitment(), &layout(), leaf).is_ok();
+        for leaf in 0..Layout::PAGE.leaves(pages as u32) {
+            let start = PageRoots::page_of(leaf) as usize * PAGE_BYTES;
+            let (page, pad_page) = (&copy[start..][..PAGE_BYTES], &pad[2 * PAGE_BYTES + start..]);
+            let opening = trees.open(leaf, page, &pad_page[..PAGE_BYTES]).unwrap();
+            assert!(passes(&opening, leaf) && !passes(&opening, leaf ^ 1));
+            assert!(!passes(&opening.without_tie(pages as u32), leaf));
+            assert!(trees.open(leaf, page, &pad[..PAGE_BYTES]).is_err());
+        }
+        let opening = tie.mask.open(37, &copy, &pad, &plaintext).unwrap();
+        for at in 0..opening.bytes().len() {
+            let mut altered = opening.bytes().to_vec();
+            altered[at] ^= 1;
+            assert!(!passes(&bytes::Bytes::from(altered).into(), 37), "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_commitment_to_false_pages_fails_at_just_the_leaves_of_the_false_chunks() {
+    let (tie, [copy, pad, plaintext]) = tied(3);
+    let failures = |committed: &[u8], shown: &[u8], pad: &[u8]| -> Vec<u64> {
+        let fails = |&leaf: &u64| {
+            let [path, rest] =
+                [committed, shown].map(|it| tie.mask.open(leaf, it, pad, &plaintext).unwrap());
+            let path = path.without_tie(3);
+            let opening =
+                bytes::Bytes::from([path.bytes(), &rest.bytes()[path.bytes().len()..]].concat());
+            tie.verify(&opening.into(), &PageRoots::of(committed).commitment(), &layout(), leaf)
+                .is_err()
+        };
+        (0..Layout::PAGE.leaves(3)).filter(fails).collect()
+    };
+    let mut smudged = copy.clone();
+    smudged[5 * CHUNK_BYTES] ^= 1;
+    for shown in [&smudged, &copy] {
+        assert_eq!(failures(&smudged, shown, &pad), Vec::from_iter(80..96));
+    }
+    let (zeros, mut padless) = (vec![0; pad.len()], plaintext.clone());
+    tie.mask.apply(&zeros[..padless.len()], &mut padless).unwrap();
+    for shown_pad in [&zeros, &pad] {
+        assert_eq!(failures(&padless, &padless, shown_pad).len(), 192);
+    }
 }
