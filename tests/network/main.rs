@@ -30,6 +30,7 @@ mod interceptor;
 mod keeping;
 mod keyless;
 mod labs;
+mod lane_verifiers;
 mod large_uploads;
 mod layout;
 mod leases;
