@@ -51,6 +51,7 @@ impl Ledger {
         self.settle_rent(sector.owner, &unused);
         let expires = self.head.tick.after(self.profile().lane_rent_ticks());
         self.tables.lanes[id].unused = Some(Unused { rent, expires, ..unused });
+        sector.seats.iter().for_each(|seat| _ = self.change_pool(seat.node()));
         Ok(())
     }
 

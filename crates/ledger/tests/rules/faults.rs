@@ -42,8 +42,8 @@ fn every_credit_of_collateral_that_is_taken_has_its_reason() {
     let [forger, loser, _] = world.holders(sector);
     let stake = profile().prices.segment_collateral;
 
-    world.begin_segment(sector);
-    world.inspect(Scope::Batch, Finding::Forged);
+    world.must(&key("node", forger), world.offering(forger, 100));
+    world.inspect(Scope::Pad, Finding::Forged);
     assert_eq!(
         faults(&world, forger),
         [(Window(1), Faults { forfeit_for_forgery: stake, ..none })]
