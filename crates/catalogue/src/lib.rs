@@ -12,6 +12,7 @@ mod billing;
 mod bookmark;
 mod buckets;
 mod burials;
+mod continuity;
 mod counts;
 mod database;
 mod doubts;
@@ -20,6 +21,7 @@ mod dues;
 pub mod fixtures;
 mod gaps;
 mod intents;
+mod leeway;
 mod link;
 mod listing;
 mod log_marks;
@@ -43,6 +45,7 @@ mod tests;
 mod uploads;
 mod versions;
 mod witness;
+mod writer;
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -66,6 +69,7 @@ pub use self::dues::Due;
 use self::gaps::IncompleteCache;
 pub use self::gaps::{Gap, Incomplete};
 pub use self::intents::{Basis, Condition, Intent, Turn, fingerprint, fingerprint_of};
+pub use self::leeway::Seats;
 pub use self::link::Link;
 pub use self::link::LinkError;
 pub use self::listing::{Listed, PAGE_ITEMS, Page, Query};
@@ -97,6 +101,9 @@ pub enum CatalogueError {
     /// It could not be read or written.
     #[error("the catalogue cannot be used: {0}")]
     Unusable(String),
+    /// Its server cannot be reached just now.
+    #[error("the catalogue cannot be reached: {0}")]
+    Unreachable(String),
     /// It is sound as far as can be told, but this release must not use it.
     #[error("the catalogue was left as it is, because {0}")]
     Refused(String),
@@ -138,7 +145,7 @@ impl Catalogue {
         self.incomplete.register(registry);
     }
 
-    /// Waits until a connection is lost. The catalogue must then be opened, and doubted, anew.
+    /// Waits until the database may have been replaced. It must then be opened, and doubted, anew.
     pub async fn until_broken(&self) {
         self.db.until_broken().await;
     }

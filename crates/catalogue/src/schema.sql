@@ -18,7 +18,11 @@ CREATE TABLE head (
     -- Buckets, settings and tags from before this serial are in doubt: see doubts.rs.
     doubted_below INTEGER NOT NULL DEFAULT 0,
     -- See log_marks.rs.
-    log_marks BLOB
+    log_marks BLOB,
+    -- A bit for each verifier on whose word they do not use the leeway granted at `leeway_floor`.
+    unheeded INTEGER NOT NULL DEFAULT 0,
+    -- The last lease whose predecessors are known to answer no more.
+    outwaited INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 
@@ -264,7 +268,9 @@ CREATE TABLE runs (
     beats INTEGER NOT NULL,
     level INTEGER NOT NULL,
     retired INTEGER NOT NULL,
-    reach INTEGER NOT NULL DEFAULT 0
+    reach INTEGER NOT NULL DEFAULT 0,
+    -- In PostgreSQL, how many transactions it has committed: see continuity.rs.
+    commits INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 -- Which run appends to each sector that the bookmark has not passed.
@@ -273,7 +279,8 @@ CREATE TABLE sectors (
     run INTEGER NOT NULL REFERENCES runs ON DELETE CASCADE
 ) STRICT;
 
--- The writes that have their serials, and are not yet recorded or refused.
+-- The writes that have their serials, and are not yet recorded or refused. A row with a negative
+-- version only keeps its key in doubt: see leeway.rs.
 CREATE TABLE intents (
     version INTEGER PRIMARY KEY,
     run INTEGER NOT NULL,

@@ -163,7 +163,7 @@ impl Ledger {
             inspected.extend((!progress.inspected).then_some((scope, replica)));
         }
         let asked = self.tables.inspections.keys();
-        let asked = asked.filter(|(scope, _)| matches!(scope, Scope::Batch | Scope::Seal));
+        let asked = asked.filter(|(scope, _)| *scope == Scope::Seal);
         assert_eq!(asked.collect::<BTreeSet<_>>(), inspected, "inspections of tails");
     }
 

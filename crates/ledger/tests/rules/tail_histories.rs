@@ -48,7 +48,10 @@ impl TailHistory {
                 self.history.send(&payer(), Action::TakeLease { lease: LeaseId(b.into()), after });
             }
             // A Byzantine verifier may help it, by withholding its tips while another is cut off.
-            11 => self.history.world.gives_tips = b.is_multiple_of(2),
+            11 => {
+                self.history.world.give_tips();
+                self.history.world.gives_tips = b.is_multiple_of(2);
+            }
             12 => self.history.send(&payer(), Action::Freeze(LaneId { sector, segment: b % 3 })),
             13 => self.history.send(&payer(), Action::Demand { sector, segment: b % 3 }),
             14 => self.history.send(&payer(), Action::Renew { sector, ends: Window(b % 40) }),

@@ -23,7 +23,6 @@ pub(crate) const FUNDS: Credits = Credits(100_000_000);
 
 const HEAD_TABLE: u8 = 0;
 pub(crate) const ROUNDS_TABLE: u8 = 12;
-pub(crate) const INSPECTIONS_TABLE: u8 = 13;
 const OUTCOMES_TABLE: u8 = 15;
 
 /// How a node answers challenges.

@@ -11,6 +11,7 @@ mod doubts;
 mod read_back;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use archive::Archive;
 use catalogue::{Bookmark, Catalogue, Gap, Progress, Run, RunId, Statement, Witness};
 use client::{Network, NoAnswer, SubmitError};
 use daemon::lock;
-use futures::future::OptionFuture;
+use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::schedule::Schedule;
 use protocol::calls::question::{Locate, Now, SectorsOf};
@@ -35,6 +36,8 @@ use crate::statements::StatementFile;
 const LOOKS_PER_TICK: u32 = 8;
 const QUESTIONS_AT_ONCE: usize = 32;
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// If its predecessors take longer than this to outwait, a gateway opens for reads meanwhile.
+const USUAL_WAIT: Duration = Duration::from_secs(6);
 
 /// What the ledger has of ours beyond a bookmark.
 struct Survey {
@@ -260,8 +263,10 @@ impl Recovery {
     /// `known` is the roll as it was when we joined, and `intact` is the catalogue's witness, if
     /// that has shown it to be as it was left.
     ///
-    /// A run that is level and has beaten since is proof, for it has never lost touch with this
-    /// database. With no such run, the oldest asks the network, and the rest wait for its word.
+    /// A run that is level and has beaten since is proof, for it beats only in a database that has
+    /// forgotten nothing. After two beats it has heard of a commit that follows our joining, so it
+    /// will believe no backup that lacks us.
+    /// With no such run, the oldest asks the network, and the rest wait for its word.
     pub(crate) async fn try_to_recover(
         &self,
         known: &[Run],
@@ -270,7 +275,7 @@ impl Recovery {
         let runs = self.leadership.members();
         let living = || runs.iter().filter(|run| !run.retired);
         let has_beaten =
-            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats < run.beats);
+            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats + 1 < run.beats);
         let witness = match living().find(|run| run.level && has_beaten(run)) {
             Some(peer) if living().any(|run| run.id == self.run && run.folders != peer.folders) => {
                 return Err(CatchUpError::Apart);
@@ -298,7 +303,18 @@ impl Recovery {
         let outwait =
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
-        tokio::try_join!(self.settle_all(retired), outwait, self.until_tick(first_tick)).map(drop)
+        let usual_wait = sleep(USUAL_WAIT);
+        let settle = future::try_join(self.settle_all(retired), self.until_tick(first_tick));
+        match future::try_select(pin!(outwait), pin!(settle))
+            .await
+            .map_err(|it| it.factor_first().0)?
+        {
+            Either::Left((_, settle)) => settle.await.map(drop),
+            Either::Right((_, outwait)) => tokio::select! {
+                outcome = outwait => outcome.map(drop),
+                () = usual_wait => Ok(()),
+            },
+        }
     }
 
     /// Once a quorum has shown our first tick, the key's next holder must count from a later one.
