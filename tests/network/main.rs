@@ -7,6 +7,7 @@ mod audit;
 mod automatic_renewal;
 mod backups;
 mod bad_input;
+mod cheating_lanes;
 mod cheating_nodes;
 mod cheating_tails;
 mod clients;
