@@ -87,6 +87,10 @@ impl MaskedBatch {
         Self { signed, locked: terms.locked(chain), bytes, copies }
     }
 
+    pub(crate) fn has_a_false_copy(&self) -> bool {
+        self.copies.iter().any(|(_, copy, _)| copy.iter().all(|&byte| byte == 0))
+    }
+
     pub(crate) fn batch(&self) -> Batch {
         self.signed.header.statement.batch
     }

@@ -1,10 +1,11 @@
 //! A whole network on virtual time, made from one seed.
 //!
-//! The ledger, and each verifier's `Rounds` and `Schedule`, are the real ones, and so is the
+//! The ledger, and each verifier's `Rounds`, `Schedule` and `Voter`, are the real ones, and so is the
 //! gateway's `Planner`. Consensus, links and nodes are models. Each run is a storm of faults and
 //! then a calm, in which the network must converge although its liars go on.
 //! `journal/simulation.md` says what is left out.
 
+mod attempt;
 mod batches;
 mod chain;
 mod conduct;
@@ -25,6 +26,7 @@ mod operators;
 mod plan;
 mod scene;
 mod surroundings;
+mod voting;
 mod world;
 
 use std::panic::catch_unwind;

@@ -198,11 +198,11 @@ impl Attack {
     fn cut_power(&mut self, seat: usize) {
         if !self.has_lost_a_journal && self.luck.percent(4) {
             self.has_lost_a_journal = true;
-            self.honest[seat].lose_journal();
+            self.honest[seat].lanes.lose_journal();
         }
         let seats = if self.luck.percent(15) { 0..self.honest.len() } else { seat..seat + 1 };
         for honest in &mut self.honest[seats] {
-            honest.restart();
+            honest.lanes.restart();
             honest.block = honest.block.saturating_sub(self.luck.pick(&[0, 0, 3, 10]));
         }
     }

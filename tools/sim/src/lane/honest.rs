@@ -3,18 +3,16 @@
 use std::time::Instant;
 
 use ledger::Ledger;
+use protocol::Vote;
 use protocol::calls::lanes::{Commit, Open};
-use protocol::{LaneId, Vote};
-use verifier::lanes::{Change, Commits, GenuineLock, Record, Voter};
+use verifier::lanes::{Commits, GenuineLock, Voter};
 
 use super::Attack;
-use crate::founding::{key, network};
+use crate::founding::network;
+use crate::voting::JournaledVoter;
 
 pub(super) struct Honest {
-    seat: usize,
-    voter: Voter,
-    /// What it has synced: its journal's id, and the records.
-    disk: (u64, Vec<(LaneId, Record)>),
+    pub(super) lanes: JournaledVoter,
     /// The last block that it knows.
     pub(super) block: usize,
     /// The length of the chain that its first tip vouched for.
@@ -23,33 +21,7 @@ pub(super) struct Honest {
 
 impl Honest {
     pub(super) fn new(seat: usize) -> Self {
-        let voter = Voter::new(key("verifier", seat).public(), 0, []);
-        Self { seat, voter, disk: (0, Vec::new()), block: 0, tip: None }
-    }
-
-    pub(super) fn restart(&mut self) {
-        self.voter =
-            Voter::new(key("verifier", self.seat).public(), self.disk.0, self.disk.1.clone());
-    }
-
-    pub(super) fn lose_journal(&mut self) {
-        self.disk = (self.disk.0 + 1, Vec::new());
-        self.restart();
-    }
-
-    /// Syncs what the voter has changed, or loses power first. Says whether its reply may be sent.
-    fn sync(&mut self, loses_power: bool) -> bool {
-        if loses_power {
-            self.restart();
-        }
-        for change in self.voter.take_changes() {
-            match change {
-                Change::Append(lane, record) => self.disk.1.push((lane, record)),
-                Change::Forget(_) => self.disk.1.clear(),
-                Change::Restart(id) => self.disk = (id, Vec::new()),
-            }
-        }
-        !loses_power
+        Self { lanes: JournaledVoter::new(seat), block: 0, tip: None }
     }
 }
 
@@ -62,24 +34,29 @@ impl Attack {
         handle: impl FnOnce(&mut Voter, Instant, &Ledger) -> Option<T>,
     ) -> Option<T> {
         let honest = &mut self.honest[seat];
-        let reply = handle(&mut honest.voter, self.now, &self.blocks[honest.block]);
-        let synced_before = honest.disk.1.len();
-        let is_sent = honest.sync(loses_power);
+        let reply = handle(&mut honest.lanes.voter, self.now, &self.blocks[honest.block]);
+        let synced_before = honest.lanes.records.len();
+        if loses_power {
+            honest.lanes.restart()
+        } else {
+            honest.lanes.sync()
+        }
         // One call can lock several batches, whose shares can all be had for the asking.
-        for (_, record) in Vec::from_iter(honest.disk.1.iter().skip(synced_before).cloned()) {
+        for (_, record) in Vec::from_iter(honest.lanes.records.iter().skip(synced_before).cloned())
+        {
             if let Record::Locked(_, chain) = record {
                 self.note_lock_share(seat, &self.terms.locked(chain));
             }
         }
         for fork in 0..self.forks.len() {
-            let saved = self.honest[seat].voter.saved(&self.forks[fork].batch.place());
+            let saved = self.honest[seat].lanes.voter.saved(&self.forks[fork].batch.place());
             let commitments = self.forks[fork].batch.signed.commits.iter();
             let commitments = commitments.map(|it| it.statement.commitment);
             if saved.is_some_and(|it| it.replicas.iter().map(|it| it.commitment).eq(commitments)) {
                 self.note_receipt_share(seat, fork);
             }
         }
-        reply.filter(|_| is_sent)
+        reply.filter(|_| !loses_power)
     }
 
     pub(super) fn send_commit(&mut self, seat: usize, commit: &Commits, loses_power: bool) {
