@@ -5,7 +5,7 @@ use std::time::Instant;
 use ledger::Ledger;
 use protocol::Vote;
 use protocol::calls::lanes::{Commit, Open};
-use verifier::lanes::{Commits, GenuineLock, Voter};
+use verifier::lanes::{Commits, GenuineLock, Record, Voter};
 
 use super::Attack;
 use crate::founding::network;

@@ -17,18 +17,10 @@ use crate::gateway::{Gateway, sectors};
 use crate::maskers::tails_of;
 use crate::nodes::Reply;
 
-/// What a check is about.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Bytes {
-    Masked(PlacedBatch),
-    /// So many segments, from the start.
-    Sealed(u32),
-}
-
 pub(super) struct Tails {
     /// What an honest verifier got a timely proof of in a first challenge, and what one checked whole.
-    proved: BTreeSet<(ReplicaId, Bytes)>,
-    checked: BTreeSet<(ReplicaId, Bytes)>,
+    proved: BTreeSet<(ReplicaId, u32)>,
+    checked: BTreeSet<(ReplicaId, u32)>,
     /// How many segments of each replica the ledger has called sealed.
     sealed: BTreeMap<ReplicaId, u32>,
     /// The data roots of the sectors that were saved before the run. None of them grows.
@@ -60,10 +52,8 @@ impl Tails {
         let due = now + u64::from(ledger.profile().deadline_ms);
         let is_first = ledger.round(summons.challenge.round).is_some_and(|it| !it.is_slot());
         if is_first && matches!(reply, Some(Reply::Sound(at)) if at <= due) {
-            self.proved.extend(summons.challenge.targets.iter().map(|target| {
-                let masked = target.masked.map(|it| Bytes::Masked(it.placed));
-                (target.replica, masked.unwrap_or(Bytes::Sealed(target.segments)))
-            }));
+            self.proved
+                .extend(summons.challenge.targets.iter().map(|it| (it.replica, it.segments)));
         }
     }
 
@@ -71,14 +61,14 @@ impl Tails {
         let is_a_check = matches!(duty.scope, Scope::Seal | Scope::Repair);
         let asked = ledger.inspection(duty.scope, duty.replica);
         if let Some(asked) = asked.filter(|_| is_a_check && found == Examined::Sound) {
-            self.checked.insert((duty.replica, Bytes::Sealed(asked.sector_segments)));
+            self.checked.insert((duty.replica, asked.sector_segments));
         }
     }
 
-    fn require_checked(&self, replica: ReplicaId, bytes: Bytes, outcome: &mut Outcome) {
-        let is_vouched = self.proved.contains(&(replica, bytes))
-            && (matches!(bytes, Bytes::Masked(_)) || self.checked.contains(&(replica, bytes)));
-        let how = || format!("{bytes:?} of {replica} was accepted unchecked");
+    fn require_checked(&self, replica: ReplicaId, segments: u32, outcome: &mut Outcome) {
+        let is_vouched =
+            [&self.proved, &self.checked].iter().all(|it| it.contains(&(replica, segments)));
+        let how = || format!("{segments} segments of {replica} were accepted unchecked");
         outcome.require(is_vouched, Promise::NeverHalfAccepted, how);
     }
 
@@ -103,7 +93,7 @@ impl Tails {
                 let how = || format!("{replica} is no longer sealed");
                 outcome.require(count >= before, Promise::NeverLost, how);
                 if count > before {
-                    self.require_checked(replica, Bytes::Sealed(count), outcome);
+                    self.require_checked(replica, count, outcome);
                     let is_repair = replica.number >= REPLICAS as u32;
                     outcome.note(true, if is_repair { "a repair" } else { "a background seal" });
                 }
