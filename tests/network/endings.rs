@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
-use protocol::calls::question::{Locate, SectorsOf};
+use protocol::calls::question::{LeaseOf, Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
 use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
@@ -346,7 +346,8 @@ async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt
     let network = client::Network::open(&config.network_file, &key).unwrap();
     let mut jobs = daemon::Jobs::new(&mut registry);
     let archive = archive::Archive::start(network, None, &mut registry, &mut jobs);
-    archive.open_sectors(|_| async { true });
+    let lease = rig.network().ask(&LeaseOf(key.public()), PATIENCE).await.unwrap();
+    archive.open_sectors(lease, |_| async { true });
     let label = &first.claim.entry.label;
     let save = async || {
         let mut writer = archive.writer(&label.tenant, bytes.len() as u64).ok()?;

@@ -13,7 +13,7 @@ type StageSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() ->
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct StageTimes(pub(crate) [(&'static str, Instant); 6]);
+pub(crate) struct StageTimes(pub(crate) [(&'static str, Instant); 5]);
 
 pub(crate) struct Metrics {
     stage_seconds: StageSeconds,
@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     receipt_seconds: Histogram,
     pub(crate) saved_batches: Counter,
     pub(crate) moved_batches: Counter,
+    pub(crate) relayed_batches: Counter,
     pub(crate) refused_batches: Counter,
     pub(crate) padding_bytes: Counter,
     pub(crate) open_sectors: Gauge,
@@ -46,7 +47,8 @@ impl Metrics {
             long_batch_seconds: Family::new_with_constructor(seconds), "The same for each batch of over 4 MiB";
             receipt_seconds: seconds(), "From a file's last byte to its receipt";
             saved_batches: Counter::default(), "Batches saved";
-            moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
+            moved_batches: Counter::default(), "Batches sent again, or hedged, to another lane";
+            relayed_batches: Counter::default(), "Batches so late that their messages were relayed";
             refused_batches: Counter::default(), "Batches given up on";
             padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
             open_sectors: Gauge::default(), "Sectors that are open for batches";

@@ -126,7 +126,7 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
 fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     let slot = store.handles.profile.slot();
     let claiming = store.leadership.clone();
-    store.handles.archive.open_sectors(move |sector| {
+    store.handles.archive.open_sectors(Some(lease), move |sector| {
         let leadership = claiming.clone();
         async move { leadership.claim_sector(lease, sector).await }
     });
