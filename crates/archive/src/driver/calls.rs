@@ -6,6 +6,7 @@ use std::time::Duration;
 use client::{Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
+use protocol::calls::question::Question;
 use protocol::calls::tails::FreePadsBySeal;
 use protocol::{Action, Effect, Lane, LaneId, Peer, REPLICAS, Rejection, SectorId};
 
@@ -91,11 +92,17 @@ pub(super) fn announce_lane(network: &Network, lane: LaneId, nodes: [Peer; REPLI
 
 /// Waits until a lane has closed, and says how many batches it may have kept.
 pub(super) async fn kept_batches(network: &Network, lane: LaneId) -> u32 {
+    match answer(network, &EndOfLane(lane)).await {
+        LaneEnd::Kept(batches) => batches.len() as u32,
+        LaneEnd::Forgotten => u32::MAX,
+    }
+}
+
+/// Waits for an answer, however long the ledger takes.
+pub(super) async fn answer<Q: Question>(network: &Network, question: &Q) -> Q::Answer {
     loop {
-        match network.ask(&EndOfLane(lane), LANE_TIMEOUT).await {
-            Ok(LaneEnd::Kept(batches)) => return batches.len() as u32,
-            Ok(LaneEnd::Forgotten) => return u32::MAX,
-            Err(_) => {}
+        if let Ok(answer) = network.ask(question, LANE_TIMEOUT).await {
+            return answer;
         }
     }
 }

@@ -13,6 +13,7 @@ use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, lock};
 use futures::future;
 use proof::{DataRoot, PAGE_BYTES};
+use protocol::calls::lanes::TermsOf;
 use protocol::calls::question::BalanceOf;
 use protocol::calls::tails::TailsOf;
 use protocol::{Action, Credits, LaneId, LeaseId, Peer, Piece, REPLICAS, Record};
@@ -51,7 +52,6 @@ struct State {
     planner: Planner,
     uploads: QueuedUploads,
     batches: HashMap<BatchId, Flight>,
-    /// The unclosed lanes that have been sent a batch.
     lanes: HashMap<LaneId, Arc<SharedLane>>,
     attempts: HashMap<AttemptId, AbortHandle>,
 }
@@ -316,6 +316,8 @@ impl Driver {
             return tracing::debug!(sector = %lane.sector, %reason, "cannot open a lane");
         }
         calls::announce_lane(&self.network, lane, nodes);
+        let shared = lock(&self.state).lanes.entry(lane).or_default().clone();
+        _ = shared.terms.set(calls::answer(&self.network, &TermsOf(lane)).await);
         let kept = calls::kept_batches(&self.network, lane).await;
         self.tell(Event::LaneClosed { lane, kept });
         lock(&self.state).lanes.remove(&lane);

@@ -10,15 +10,15 @@ use daemon::lock;
 use futures::future::join_all;
 use net::{Encoded, Patience, Progress};
 use proof::{Batch, PAGE_BYTES};
-use protocol::calls::lanes::{LaneError, MaskBatch, ShowLock, SignedBatch, TermsOf};
+use protocol::calls::lanes::{LaneError, MaskBatch, ShowLock, SignedBatch};
 use protocol::calls::tails::Uncertified;
 use protocol::{
     BatchHeader, Certified, ChainHash, Committed, LaneTerms, Peer, Place, REPLICAS, Saved, Signed,
 };
-use tokio::sync::{OnceCell, SetOnce};
+use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
-use super::{Driver, LEDGER_TIMEOUT};
+use super::Driver;
 use crate::batch::{Ciphertext, SavedBatch};
 use crate::metrics::StageTimes;
 use crate::planner::{AttemptId, BatchId, Destination, Event, MaskFailure};
@@ -40,7 +40,7 @@ pub(super) struct SharedLane {
     /// By index, for verifiers that have missed some.
     signed: Mutex<BTreeMap<u32, SignedBatch>>,
     /// Only the relay needs them.
-    terms: OnceCell<Option<LaneTerms>>,
+    pub(super) terms: SetOnce<Option<LaneTerms>>,
     /// Once this is set, no more bytes are sent.
     pub(super) frozen: SetOnce<()>,
 }
@@ -193,10 +193,8 @@ impl Driver {
 
     /// Carries a batch's messages between its nodes and the verifiers, who may not reach each other.
     /// It is worth another try only after [`LaneError::Pending`].
-    async fn relay(&self, Attempt { to, lane, .. }: &Attempt) -> Result<(), LaneError> {
-        let ask = async || self.network.ask(&TermsOf(to.lane), LEDGER_TIMEOUT).await;
-        let terms = lane.terms.get_or_try_init(ask).await.map_err(|_| LaneError::Pending)?;
-        let terms = terms.as_ref().ok_or(LaneError::Frozen)?;
+    async fn relay(&self, Attempt { id, to, lane, .. }: &Attempt) -> Result<(), LaneError> {
+        let terms = lane.terms.wait().await.as_ref().ok_or(LaneError::Frozen)?;
         let chain = |first: u32| {
             lock(&lane.signed)
                 .range(first.min(to.index)..=to.index)
@@ -207,8 +205,14 @@ impl Driver {
         let open = async |seat: usize| {
             let deadline = self.network.genesis().profile.deadline();
             let reply = self.network.client().call(&to.nodes[seat], &show, deadline).await;
-            let open = reply.ok().and_then(Result::ok).ok_or(LaneError::Pending)?;
-            self.network.open_batch(terms, &open).await
+            let opened = match reply {
+                Ok(Ok(open)) => self.network.open_batch(terms, &open).await,
+                _ => Err(LaneError::Invalid),
+            };
+            if opened == Err(LaneError::Invalid) {
+                self.tell(Event::Unopened { attempt: *id, seat });
+            }
+            opened
         };
         join_all((0..REPLICAS).map(open)).await.into_iter().collect()
     }

@@ -382,6 +382,13 @@ impl Flights {
         self.abandon(lane, cx);
     }
 
+    pub(super) fn unopened(&mut self, id: AttemptId, seat: usize, cx: &mut Context) {
+        if let Some(Attempt { to, phase: Phase::Certifying(_), .. }) = self.attempts.get(&id) {
+            cx.blame(to, [seat], Offence::Stall, "a node did not answer its first challenge");
+            self.abandon(to.lane, cx);
+        }
+    }
+
     pub(super) fn saved(&mut self, id: AttemptId, cx: &mut Context) {
         let Some(Attempt { batch, shape, to, began, is_congested, phase, .. }) =
             self.forget(id, cx)
@@ -421,7 +428,11 @@ impl Flights {
                         attempt.phase = Phase::Kept;
                     }
                 }
-                _ => over.push(*id),
+                batch => {
+                    let is_counted = matches!(attempt.phase, Phase::Abandoned);
+                    batch.into_iter().for_each(|it| it.history.failures += u32::from(!is_counted));
+                    over.push(*id);
+                }
             }
         }
         over.into_iter().for_each(|id| _ = self.forget(id, cx));

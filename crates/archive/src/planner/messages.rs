@@ -139,6 +139,8 @@ pub enum Event {
     Sent { attempt: AttemptId, seat: usize, sent_bytes: usize },
     /// One node's answer. A signature has been checked against the request.
     Masked { attempt: AttemptId, seat: usize, answer: Result<(), MaskFailure> },
+    /// The relay got no good answer from one node to the first challenge.
+    Unopened { attempt: AttemptId, seat: usize },
     /// The batch has its receipt.
     Saved(AttemptId),
     /// The ledger no longer knows whether it kept the batch.

@@ -173,6 +173,7 @@ impl Planner {
                 flights.sent(attempt, seat, sent_bytes, now)
             }
             Event::Masked { attempt, seat, answer } => flights.masked(attempt, seat, answer, cx),
+            Event::Unopened { attempt, seat } => flights.unopened(attempt, seat, cx),
             Event::Saved(attempt) => flights.saved(attempt, cx),
             Event::Forgotten(attempt) => flights.forgotten(attempt, cx),
         }

@@ -188,7 +188,7 @@ mod tests {
     fn empty_sectors_on_dead_nodes_make_way_after_a_window_even_if_most_nodes_are_down() {
         let profile = Profile::rig();
         let mut sectors = Sectors::new(&profile, 1);
-        let peer = |number| Peer { key: PublicKey([number; 32]), address: String::new() };
+        let peer = |number| Peer { key: protocol::PublicKey([number; 32]), address: String::new() };
         for id in 0..IDLE_SECTORS as u64 {
             sectors.opened(SectorId(id), [0, 1, 2].map(peer), profile.seal);
         }

@@ -15,7 +15,6 @@ fn two_core_nodes(nodes: usize) -> Shape {
         sealing: seconds(60),
         seal_interval: Duration::from_secs_f64(segment_bytes / NODE_SEAL_RATE),
         uplink_rate: 1e9,
-        checking_rate: 8e6,
         ..four_regions()
     }
 }

@@ -35,7 +35,7 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// An append takes about 0.12 s.
+/// A batch takes about 0.04 s.
 fn one_machine() -> Shape {
     Shape {
         profile: Profile::rig(),
@@ -43,16 +43,15 @@ fn one_machine() -> Shape {
         pads: 64,
         round_trip: ms(8),
         ordering: ms(40),
-        checking: ms(70),
+        checking: ms(25),
         sealing: seconds(12),
         seal_interval: Duration::ZERO,
         uplink_rate: f64::INFINITY,
-        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }
 
-/// An append takes about 0.75 s.
+/// A batch takes about 0.25 s.
 fn four_regions() -> Shape {
     Shape {
         profile: Profile { max_pads: 64, ..Profile::production() },
@@ -60,11 +59,10 @@ fn four_regions() -> Shape {
         pads: 32,
         round_trip: ms(80),
         ordering: ms(260),
-        checking: ms(380),
+        checking: ms(140),
         sealing: seconds(150),
         seal_interval: Duration::ZERO,
         uplink_rate: f64::INFINITY,
-        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }
