@@ -18,12 +18,14 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [recovery that never rolls back](no-rollback.md) · [upgrading a live network](upgrading-a-live-network.md) · [offers of copies](offers.md)
 
 **Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
+- [What a byte costs a node](node-cost-of-a-byte.md)
 [pacing a verifier's replies](pacing-a-verifier.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md) ·
 [one schema and one migration](catalogue-schema.md) · [its crates and parts](gateway-crates.md) · [differences from S3](differences-from-s3.md)
+[uploads that share statements](grouped-writes.md) · [the lease beside the work](lease-beside-the-work.md)
 
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md) ·
 [checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
@@ -233,3 +235,4 @@ These are fixed, or went with the code that had them:
 - [`/_ready` hung behind one silent connection to PostgreSQL](bug-ready-hangs-with-the-database.md)
 - [A PUT was taken for a retry, although the file's tags had changed](bug-put-joined-past-new-tags.md)
 - [A rebuild doubted files although every tombstone had been kept](bug-needless-doubts.md)
+- [The planner held back a real day](pacing-a-real-day.md)
