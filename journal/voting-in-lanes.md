@@ -24,6 +24,7 @@ A lost or damaged journal is easy: the verifier draws a new id, and the ledger e
 
 A mark therefore also counts the journal's writes in this run, and the journal keeps each run's count. Our first idea was one count for all runs. It fails if a verifier is rolled back, writes past the old count, and restarts before a witness calls.
 A verifier that is shown more writes than it has treats its journal as lost. If more than f do, their lanes stay unclosed: clients get errors, and nothing is contradicted.
+We first compared the writes before the block. But after a fork, when the latest folders return, witnesses show marks from runs that those journals never saw, and all would have been discarded.
 
 Nodes get a mark with each lock share, so the three nodes of a batch now hold evidence of it before its receipt exists.
 

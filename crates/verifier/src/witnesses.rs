@@ -24,6 +24,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
 use crate::Error;
+use crate::lanes::Lanes;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
@@ -120,8 +121,13 @@ impl Witnesses {
         self.added.notified().await;
     }
 
-    /// Compares the marks up to `executed` with the log.
-    pub(crate) async fn check(&self, consensus: &Handle, executed: &Anchor) -> Result<(), Error> {
+    /// Compares the marks up to `executed` with the log, and then with the journal of lanes.
+    pub(crate) async fn check(
+        &self,
+        consensus: &Handle,
+        executed: &Anchor,
+        lanes: &Lanes,
+    ) -> Result<(), Error> {
         let lowest = || lock(&self.unchecked).first().map(|mark| mark.statement);
         while let Some(mark) = lowest().filter(|mark| mark.height <= executed.height()) {
             let ours = consensus.block_digest(executed, mark.height).await;
@@ -129,6 +135,7 @@ impl Witnesses {
                 self.save().await?;
                 return Err(Error::Forked(mark.height));
             }
+            lanes.check_against(&mark, self.run);
             lock(&self.unchecked).retain(|other| other.statement != mark);
         }
         Ok(())
@@ -229,11 +236,11 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     if !is_ours(shared, &mark) {
         return true;
     }
-    shared.lanes.check_against(&mark.statement, witnesses.run);
-    shared.lanes.synced().await;
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
     {
+        shared.lanes.check_against(&mark.statement, witnesses.run);
+        shared.lanes.synced().await;
         return true;
     }
     witnesses.height.fetch_max(height, Ordering::Relaxed);

@@ -86,7 +86,8 @@ impl Lanes {
         self.has_votes.notify_one();
     }
 
-    /// Gives up the journal if a genuine mark of ours shows that it has lost writes.
+    /// Gives up the journal if a genuine mark of ours shows that it has lost writes. Its block must be on
+    /// our log, or a mark from a fork would cost every verifier its true journal.
     pub(crate) fn check_against(&self, mark: &LogMark, our_run: u64) {
         let (id, writes_by_run) = &self.found;
         let kept = writes_by_run.get(&mark.run).copied().unwrap_or_default();
