@@ -17,6 +17,7 @@ use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
+use protocol::calls::lanes::{EarlierLanesClosed, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
@@ -110,6 +111,8 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<ReleaseOf>)
         .route(prompt::<CustodyOf>)
         .route(prompt::<IsDecoded>)
+        .route(prompt::<TermsOf>)
+        .route(prompt::<EndOfLane>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
@@ -119,6 +122,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
             standing(desk, caller, asked, move |ledger| ledger.has_repairs(node))
         })
         .route(bulky::<DirectoryChanges>)
+        .route(bulky::<EarlierLanesClosed>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<LossesOf>)
         .route(bulky::<RosterOf>)
