@@ -257,6 +257,8 @@ impl Flights {
                         cx.blame(to, seats, Offence::Delay, "a node is late to mask a batch");
                     }
                     if masking.is_late && batch.is_none() {
+                        let seats = (0..REPLICAS).filter(|seat| !masking.has_signed[*seat]);
+                        cx.blame(to, seats, Offence::Stall, "another lane has saved its batch");
                         failed.insert(to.lane);
                     }
                     firsts.insert(to.lane, masking.is_late);

@@ -242,7 +242,7 @@ fn a_folder_whose_refused_files_are_sent_again_hardly_delays_another_tenant() {
 fn tenants_take_turns_with_large_files() {
     let file = |tenant, size_bytes, arrives| File { tenant, size_bytes, arrives };
     let load = vec![file(OTHER, 2000 << 20, START), file(LAB, 16 << 20, START + seconds(2))];
-    let run = Run::of(Shape { pads: 1000, ..one_machine() }, 1, &[], load);
+    let run = Run::of(Shape { pads: 1000, checking: ms(110), ..one_machine() }, 1, &[], load);
     assert!(run.p99(LAB) <= seconds(1));
     assert!(run.p99(OTHER) >= seconds(10));
 }
