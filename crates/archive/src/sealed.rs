@@ -205,7 +205,11 @@ impl Archive {
 
     /// Completes the last of a sector's first `count` segments, and tells the nodes not to wait for
     /// more work before they seal. If either is lost, the seal only comes later.
-    async fn hurry_seal(&self, sector: SectorId, count: u32) -> Result<(), RecoverError> {
+    pub(crate) async fn hurry_seal(
+        &self,
+        sector: SectorId,
+        count: u32,
+    ) -> Result<(), RecoverError> {
         let (network, segment) = (&self.0.network, count - 1);
         let info = self.0.reader.locate(sector).await?;
         let lane = LaneId { sector, segment };

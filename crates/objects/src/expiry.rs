@@ -14,7 +14,7 @@ use client::{Network, NoAnswer};
 use daemon::lock;
 use metadata::names::Serial;
 use protocol::calls::question::Locate;
-use protocol::{Claim, Profile, SectorId, Window};
+use protocol::{Claim, Profile, Receipt, SectorId, Window};
 use tokio::sync::OnceCell;
 
 use crate::context::{ASK_TIMEOUT, Handles};
@@ -101,10 +101,47 @@ impl Expiry {
         Ok(found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger))
     }
 
+    /// Notes another copy of a file, if each of its batches that has ended was also kept by a lane that
+    /// lasts. Says false if such a lane cannot be read yet.
+    async fn add_copy_from_duplicates(&self, version: Serial) -> Result<bool, Failure> {
+        let claim = self.catalogue.claim(version).await?.filter(|it| it.entry.content.is_some());
+        let Some(mut claim) = claim else { return Ok(true) };
+        let hashes = claim.placed_pieces().map(|placed| placed.batch).chain([claim.record.batch]);
+        let (hashes, known, mut certificates) =
+            (Vec::from_iter(hashes), Ends::default(), Vec::new());
+        if !self.catalogue.any_is_duplicated(hashes.clone()).await? {
+            return Ok(true);
+        }
+        let mut places = Vec::from_iter(claim.pieces.iter_mut().map(|piece| &mut piece.place));
+        places.push(&mut claim.record.place);
+        'batches: for (place, hash) in places.into_iter().zip(hashes) {
+            if self.end_of(place.sector, &known).await?.is_some() {
+                continue;
+            }
+            let mut is_sure = true;
+            for lane in self.catalogue.lanes_of_duplicate(hash).await? {
+                match self.archive.certify_duplicate((hash, lane)).await {
+                    Ok(Some((other, certificate))) => {
+                        *place = other;
+                        certificates.push(certificate);
+                        continue 'batches;
+                    }
+                    found => is_sure &= found.is_ok(),
+                }
+            }
+            return Ok(is_sure);
+        }
+        if !certificates.is_empty() {
+            self.catalogue.add_copy(Arc::new(Receipt { claim, certificates })).await?;
+        }
+        Ok(true)
+    }
+
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
     /// Says false if that cannot be told yet, because a sector that is unread may hold one.
     pub(crate) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
         let incomplete = self.catalogue.incomplete();
+        let is_sure = Box::pin(self.add_copy_from_duplicates(version)).await?;
         for (copy, sectors) in self.catalogue.copies_of(version).await? {
             let each = self.ends_of_all(sectors, &Ends::default()).await?;
             if let Some(ends) = each.and_then(|each| each.into_values().min())
@@ -113,6 +150,9 @@ impl Expiry {
                 self.catalogue.switch_to_copy(copy, Term { version, ends }).await?;
                 return Ok(true);
             }
+        }
+        if !is_sure {
+            return Ok(false);
         }
         if incomplete.is_some_and(|it| it.may_supersede(version))
             && self.catalogue.claim(version).await?.is_some_and(|it| it.entry.content.is_some())

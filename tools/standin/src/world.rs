@@ -96,7 +96,7 @@ pub struct Sector {
     /// Those of each segment.
     pub batches: Vec<Vec<Batch>>,
     pub(crate) lane: Option<Lane>,
-    pub(crate) ends: Window,
+    pub ends: Window,
     pub(crate) roots: Vec<DataRoot>,
 }
 

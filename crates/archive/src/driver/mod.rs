@@ -28,6 +28,7 @@ use self::sending::{Attempt, SharedLane};
 use super::SaveError;
 use super::batch::{BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef};
 use super::budget::Reservation;
+use super::duplicates::NoteDuplicates;
 use super::metrics::Metrics;
 use super::planner::{
     AttemptId, BatchId, Command, Content, Event, MAX_SLICES, Planner, SMALL_BYTES, Upload,
@@ -43,6 +44,7 @@ pub(super) struct Driver {
     keys: Arc<Keys>,
     metrics: Arc<Metrics>,
     tenure: OnceLock<(Option<LeaseId>, Claim)>,
+    pub(super) note_duplicates: OnceLock<NoteDuplicates>,
     started: Instant,
     state: Mutex<State>,
     has_news: Notify,
@@ -61,7 +63,7 @@ struct Flight {
     status: Arc<BatchStatus>,
     packed: Arc<SetOnce<Ciphertext>>,
     first_sent: Instant,
-    is_resent: bool,
+    first_lane: Option<LaneId>,
 }
 
 /// Whose an upload is, and how it is to be treated. See [`Upload`].
@@ -95,6 +97,7 @@ impl Driver {
             keys,
             metrics,
             tenure: OnceLock::new(),
+            note_duplicates: OnceLock::new(),
             started: Instant::now(),
             state: Mutex::new(state),
             has_news: Notify::new(),
@@ -257,7 +260,7 @@ impl Driver {
                     status: unpacked.status(),
                     packed: packed.clone(),
                     first_sent: Instant::now(),
-                    is_resent: false,
+                    first_lane: None,
                 };
                 state.batches.insert(batch, flight);
                 tasks
@@ -265,12 +268,13 @@ impl Driver {
             }
             Command::Send { attempt: id, batch, to, relay_after } => {
                 let flight = state.batches.get_mut(&batch).expect("it has been packed");
-                if std::mem::replace(&mut flight.is_resent, true) {
+                let first_lane = *flight.first_lane.get_or_insert(to.lane);
+                if first_lane != to.lane {
                     self.metrics.moved_batches.inc();
                 }
                 let (packed, lane) =
                     (flight.packed.clone(), state.lanes.entry(to.lane).or_default().clone());
-                let attempt = Attempt { id, batch, packed, to: *to, lane, relay_after };
+                let attempt = Attempt { id, batch, packed, to: *to, lane, first_lane, relay_after };
                 state.attempts.insert(id, tasks.spawn(driver.send(attempt)));
             }
             Command::Cancel(attempt) => {

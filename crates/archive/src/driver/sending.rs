@@ -13,7 +13,8 @@ use proof::{Batch, PAGE_BYTES};
 use protocol::calls::lanes::{LaneError, MaskBatch, ShowLock, SignedBatch};
 use protocol::calls::tails::Uncertified;
 use protocol::{
-    BatchHeader, Certified, ChainHash, Committed, LaneTerms, Peer, Place, REPLICAS, Saved, Signed,
+    BatchHeader, Certified, ChainHash, Committed, LaneId, LaneTerms, Peer, Place, REPLICAS, Saved,
+    Signed,
 };
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
@@ -51,6 +52,8 @@ pub(super) struct Attempt {
     pub(super) packed: Arc<SetOnce<Ciphertext>>,
     pub(super) to: Destination,
     pub(super) lane: Arc<SharedLane>,
+    /// Where the batch was first sent.
+    pub(super) first_lane: LaneId,
     pub(super) relay_after: Duration,
 }
 
@@ -123,6 +126,12 @@ impl Driver {
 
     /// Has the three nodes mask a batch, and relays for them if its receipt is late.
     async fn deliver(&self, attempt: &Attempt, request: MaskBatch, masked: &OnceLock<Instant>) {
+        if let Some(note) =
+            self.note_duplicates.get().filter(|_| attempt.first_lane != attempt.to.lane)
+        {
+            let hash = request.header.statement.batch.hash;
+            note(vec![(hash, attempt.first_lane), (hash, attempt.to.lane)]).await;
+        }
         let (encoded, header) = (Encoded::new(&request), request.header);
         let on_seat = async |seat| {
             let progress = Progress::default();

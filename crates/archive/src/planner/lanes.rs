@@ -133,11 +133,14 @@ impl Sectors {
             || self.up(now).filter(|it| matches!(it.lane, Lane::Unused { .. })).count() > 1
             || !self.up(now).any(|it| matches!(it.lane, Lane::Opening { .. }));
         // More lanes beside those that are held up only save time, which is not worth the last pads.
-        let is_filling = |it: &&Sector| matches!(it.lane, Lane::Filling { class, next_page, .. }
-            if class == need.class && next_page + need.pages <= self.shared_pages);
+        let is_filling = |it: &&Sector| {
+            matches!(it.lane, Lane::Filling { class, next_page, .. }
+            if class == need.class && next_page + need.pages <= self.shared_pages)
+        };
         let filling = self.up(now).filter(is_filling).filter(|it| self.is_sound(it, now)).count();
         let offers = self.open.iter().filter_map(|(&id, sector)| {
-            let may_start = may_start && (filling < 2 || self.nodes.fewest_pads(&sector.nodes, &sector.seal) > FEW_PADS);
+            let may_start = may_start
+                && (filling < 2 || self.nodes.fewest_pads(&sector.nodes, &sector.seal) > FEW_PADS);
             let (index, first_page, opened) = match sector.lane {
                 Lane::Unused { opened, .. } if may_start && sector.lane.is_spare_for(need.pads) => {
                     (0, 0, opened)
@@ -265,11 +268,18 @@ impl Sectors {
             let is_reserve = !self.nodes.have(nodes, seal, Pads::Unreserved);
             let has_pads = match spares.is_empty() {
                 true => fewest_pads > 0,
-                false => (!is_reserve || spares.len() < SPARE_LANES) && (waiting > 0 || fewest_pads > FEW_PADS),
+                false => {
+                    (!is_reserve || spares.len() < SPARE_LANES)
+                        && (waiting > 0 || fewest_pads > FEW_PADS)
+                }
             };
             // Nodes that are being avoided are still better than none.
             let is_useful = match self.is_sound(sector, now) {
-                true => is_short || shared < vital.len() || spares.iter().all(|it| it.segments < *segments),
+                true => {
+                    is_short
+                        || shared < vital.len()
+                        || spares.iter().all(|it| it.segments < *segments)
+                }
                 false => spares.len() + avoided.len() < SPARE_LANES + waiting,
             };
             // A busy node's one free pad is best spent beside idle partners. Only a twofold difference

@@ -148,7 +148,8 @@ fn over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_save
         assert_eq!(run.times(OTHER, Ok(())).len(), 300);
         run.times(OTHER, Err(SaveError::Busy)).len()
     };
-    assert!(refusals(4) > 0);
+    assert!(refusals(1) > 0);
+    assert_eq!(refusals(4), 0);
     assert_eq!(refusals(8), 0);
 }
 

@@ -155,7 +155,8 @@ impl Network {
     /// What the three replicas of every segment take once they are sealed.
     pub(crate) fn disk_bytes(&self) -> usize {
         let is_used = |it: &Sector| it.lane.as_ref().is_some_and(|lane| lane.kept > 0);
-let segments: u32 = self.sectors.iter().map(|it| it.segments + u32::from(is_used(it))).sum();
+        let segments: u32 =
+            self.sectors.iter().map(|it| it.segments + u32::from(is_used(it))).sum();
         segments as usize * REPLICAS * self.shape.profile.segment_bytes()
     }
 

@@ -56,7 +56,7 @@ fn contents(site: &Site) -> Vec<Vec<String>> {
         "runs" => "id, post, level",
         _ => "*",
     };
-    let tables = schema::tables(schema::SCHEMA).map(|(table, _)| table);
+    let tables = schema::tables_of(24).map(|(table, _)| table);
     tables.map(|table| rows(site, &format!("SELECT {} FROM {table}", columns(table)))).collect()
 }
 
