@@ -9,7 +9,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [where a batch's labels lie](seal-memory-layout.md) · [an independent review](seal-review.md) · [restoring the margin](seal-margin.md)
 
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
-[pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md) · [sampling masked copies](sampled-masked-copies.md)
+[pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md) · [sampling masked copies](sampled-masked-copies.md) · [lanes on the node](lanes-on-the-node.md)
 
 **The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·

@@ -205,6 +205,9 @@ async fn hoarded_lanes_pay_for_scarce_pads_and_give_them_back_when_the_rent_runs
     assert!(other.fill(&wanted, 1).await);
     wait_for("every hoarded lane to close", async || scene.tails(0).await.segments.is_empty())
         .await;
-    assert!(before - balance().await > scene.rig.profile().prices.refusal_fee.times(64u32));
+    // On each of three nodes, scarcity adds 4 fees to the fifth lane's rent, and 16 to the sixth's.
+    let profile = scene.rig.profile();
+    let rent = profile.lane_rent().times(6u32) + profile.prices.refusal_fee.times(3u32 * (4 + 16));
+    assert!(before - balance().await >= rent);
     assert_only_these_were_ever_faulted(&scene.rig, &[]).await;
 }
