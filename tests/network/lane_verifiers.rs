@@ -16,6 +16,7 @@ const JOURNAL: [&str; 2] = ["secrets/lanes.sqlite", "secrets/lanes.sqlite-wal"];
 /// Saves a few files in a row, so that the last are ahead of the ledger.
 async fn save_some(rig: &Rig, prefix: &str) -> Vec<(String, Bytes)> {
     let files = Vec::from_iter((0..4).map(|it| (format!("{prefix}-{it}"), random_bytes(1000))));
+    wait_for("a bucket", async || rig.s3().ensure_bucket(BUCKET).await.is_ok()).await;
     for (key, bytes) in &files {
         wait_for("an upload", async || rig.s3().put(BUCKET, key, bytes.clone()).await.is_ok())
             .await;
