@@ -19,7 +19,7 @@ fn two_core_nodes(nodes: usize) -> Shape {
     }
 }
 
-/// Sixteen nodes whose seal is not the limit. A full segment takes about 2.7 s.
+/// Sixteen nodes whose seal is not the limit.
 fn cheap_seal() -> Shape {
     Shape { nodes: 16, pads: 128, sealing: seconds(2), ..four_regions() }
 }
