@@ -14,7 +14,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
 [tails and their deadlines](tails-in-the-ledger.md) · [money](money.md) · [outages and maintenance](outages.md) · [the repair queue](repair-queue.md) · [copysets](copysets.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md) ·
-[how a verifier votes in lanes](voting-in-lanes.md) ·
+[receipts without consensus](lanes.md) · [how a verifier votes in lanes](voting-in-lanes.md) ·
 [recovery that never rolls back](no-rollback.md) · [upgrading a live network](upgrading-a-live-network.md) · [offers of copies](offers.md)
 
 **Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·

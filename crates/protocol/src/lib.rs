@@ -52,7 +52,7 @@ pub use rpc::{Call, Lane, Peer};
 pub use sector::{Grant, REPLICAS, RepairTerms, SeatInfo, SectorInfo};
 pub use segment_set::SegmentSet;
 pub use statement::{Signed, Statement};
-pub use tail::{Masked, PadInfo, PadState, PlacedBatch, Stage, TailSegment};
+pub use tail::{PadInfo, PadState, PlacedBatch, Stage, TailSegment};
 pub use threshold::NetworkKey;
 pub use transaction::{
     Action, Consent, Effect, LEASE_TICKS, NodeOffer, SealCommit, Transaction, TransactionId,

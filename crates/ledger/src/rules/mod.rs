@@ -42,7 +42,7 @@ mod tail;
 mod toll;
 mod window;
 
-use protocol::{Action, Effect, LaneId, PublicKey, Rejection, Signed, Transaction, Vote};
+use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
 pub use block::Applied;
@@ -134,10 +134,7 @@ impl Ledger {
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),
-            Action::AppendBatch(_) => Err(Rejection::Malformed),
-            Action::CompleteSegment { sector, segment } => {
-                self.freeze_own_lane(author, LaneId { sector, segment })
-            }
+            Action::RetiredAppend | Action::RetiredCompletion => Err(Rejection::Malformed),
             Action::CommitSeals(commits) => self.commit_seals(author, &commits),
             Action::AnnounceMaintenance { node, windows } => {
                 self.announce_maintenance(author, node, windows)

@@ -1,0 +1,50 @@
+# Receipts without consensus
+
+[The protocol](../docs/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md) have a page of their own.
+
+## The problem
+
+Across regions 80 ms apart, release 0.1 took 0.97 s for a small file's receipt, and 1.28 s at the p99. A batch made about 20 one-way trips, because consensus ordered it and then ordered the verdict on its first challenge.
+A sector has one owner, so nothing needs that order. Five trips are the least that allow a challenge drawn after the commitments: 0.20 s. The target is a p99 of 0.35 s.
+
+| option | one-way trips | why not |
+|---|---|---|
+| one vote for each batch | 3, without a challenge | An owner that forks leaves the tips A, A, B, B, which can hide a receipt for either. The model finds this even if the close waits for all four tips |
+| a challenge, and then one round of consensus | 10 | Twice the time, and a failed leader stalls every upload. It is the fallback if lanes prove unsound |
+| **two votes for each batch; consensus only opens and closes a segment** | 5, or 8 through the relay | chosen |
+
+Only the last was built, so the trips are counted and not measured.
+
+## Decisions
+
+| choice | why | what it costs |
+|---|---|---|
+| Trips 3 and 5 are the replies to `Commit` and `CertifyBatch` | Verifiers never dial a gateway, and the relay is the same three calls | A call waits at each verifier for each batch |
+| A lane is named by its segment, and one that closes empty ends its sector | Each place is tried once, so a refusal stays final, and nodes' files and `Saved` keep their formats. The alternative was a serial number in all three | A takeover or a handover costs an opening fee for each idle lane |
+| A lock certificate signs the heads of four hash chains | The ledger rebuilds them from about 135 bytes a batch, and checks one signature for up to 256 batches and none of the nodes' | |
+| The ledger picks the pads | A node that promised them would need another trip, and promises that expire | A node that has lost its pad must freeze the lane |
+| The ledger certifies a lane's batch only once it is sealed | A lock certificate does not show that the first challenge was passed. Certifying whatever is kept would give a receipt for a copy that failed it | Masked shares come only from verifiers' journals. See below |
+| Consensus holds back the last step of a handover until no lane is left | Closing lanes when a newcomer is named would stop uploads for as long as that newcomer stays away. While it is held, the deciding dealer's log is ignored and proposed again, so anchors keep their format | Uploads pause while lanes close and reopen |
+| A verifier announces its journal's id, naming the one that it replaces | The ledger then knows which lanes it may have forgotten, and an old announcement cannot be replayed. A replacement counts once a window | A Byzantine verifier can freeze all lanes that often |
+| A tip with a false certificate is not counted as an empty one | If an honest verifier ever sent one, counting it could close the lane without a receipt's batch | That verifier is not heard again in that lane |
+| Only the unclosed lane's own segment cannot be overdue | If an open lane excused its whole replica, a busy sector would never have to seal | |
+| Rent and fees derive from existing prices | `network.json` cannot gain a field. Rent is what the segment would cost, plus the price of scarce pads. A later batch pays a hundredth of `kib_fee` | Neither was tuned on any traffic |
+| A renewal pays for an unused lane's segment | It may have receipts already. Rejecting the renewal, as for an append in flight, would reject nearly all of them | |
+
+No rule of the design has proved wrong so far. Release 0.1's ledger has no lanes, so the migration only drops the rounds of the appends that it refuses. Its masked batches passed their challenges, and the ledger still certifies them.
+
+**Wrong guesses.** Renewing the rent moved a segment's `due` without telling its nodes, which the random histories caught. The attack's judge first reported 34 breaches in 400 seeds, all of them its own:
+it missed that one `Commit` can lock several batches, and it expected a close despite a lost journal and a liar that the ledger had stopped hearing.
+
+## How it is checked
+
+| check | what is real | what it covers |
+|---|---|---|
+| `ledger/tests/rules/lanes.rs`, and `assert_lane` after every step of the random histories | the ledger | ten ways to freeze, false tips, withheld tips, repair, the end of a term, leases, handovers, journals, hoarding, single pages |
+| `sim/tests/model_of_a_lane.rs` | nothing | every order of two levels of forks, among four verifiers |
+| `cargo xtask sim --lane` | the ledger, `Voter`, signatures and openings | an owner, three nodes and f verifiers that fork, commit to false pages, borrow certificates, ask again and lie in tips, with power cuts around each sync and a lost journal |
+| `cargo xtask sim` | those, the rounds and the gateway's planner | no honest node faulted, no refused batch kept, and recovery, under the usual storms |
+
+The simulations count shares, and then sign with the whole key. So they do not cover combining shares, some of which are bad.
+
+STATE
