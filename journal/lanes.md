@@ -47,4 +47,4 @@ it missed that one `Commit` can lock several batches, and it expected a close de
 
 The simulations count shares, and then sign with the whole key. So they do not cover combining shares, some of which are bad.
 
-STATE
+

@@ -4,7 +4,7 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_utils::N3f1;
 use itertools::Itertools;
-use proof::{Batch, Commitment, DataRoot, SectorRoot};
+use proof::{Commitment, DataRoot, SectorRoot};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::*;
 use rand::{SeedableRng, rngs::StdRng};
