@@ -86,7 +86,6 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ShowLock>,
     question::<TermsOf>,
     question::<EndOfLane>,
-    question::<EarlierLanesClosed>,
     call::<SealSoon>,
     call::<FetchPad>,
     certify_batch,

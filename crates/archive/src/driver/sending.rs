@@ -113,6 +113,7 @@ impl Driver {
                 ("certified", Instant::now()),
             ]);
             self.metrics.saved_batches.inc();
+            self.metrics.saved_bytes.inc_by(batch.size_bytes() as u64);
             if batch.size_bytes() > LONG_BATCH_BYTES {
                 self.metrics.long_batch(flight.first_sent, stages);
             }

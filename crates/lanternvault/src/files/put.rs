@@ -25,20 +25,19 @@ use super::receipt::check_file;
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
 use super::tenants::tenant_of;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
+use super::turns::{Turns, within_open_files};
 use super::upkeep::Upkeep;
 use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
 
-/// Enough for hundreds of files a second between regions. More would only queue at the gateway, in
+/// Enough for a thousand files a second between regions. More would only queue at the gateway, in
 /// front of other tenants.
-const UPLOADS_AT_ONCE: u32 = 256;
+const UPLOADS_AT_ONCE: u32 = 2048;
 /// An upload that has had no answer for this long no longer counts among those. Its tenant probably
 /// waits for seals, which take minutes and are shared by the files that wait together.
 const SLOW_UPLOAD: Duration = Duration::from_secs(5);
 /// The most files that are begun and not finished, which bounds those that wait for a seal.
-const FILES_AT_ONCE: u64 = 12_000;
-/// What is safe if the limit on open files cannot be raised.
-const FEW_OPEN_FILES: u64 = 256;
+const FILES_AT_ONCE: usize = 12_000;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
 /// No file counts for more of those, so that several large ones overlap their waits and checks.
@@ -86,7 +85,7 @@ struct Putting {
     scarce_credit: Option<RwLock<()>>,
     uploads: Semaphore,
     room: Semaphore,
-    checks: Semaphore,
+    checks: Turns,
     /// How many files are saved with another time or mode than they have now.
     with_other_attributes: Cell<u64>,
 }
@@ -123,14 +122,13 @@ impl Put {
             scarce_credit: is_scarce.then(RwLock::default),
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
             room: Semaphore::new(BYTES_AT_ONCE as usize),
-            checks: Semaphore::new(CHECKS_AT_ONCE),
+            checks: Turns::new(CHECKS_AT_ONCE),
             with_other_attributes: Cell::new(0),
         };
-        let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
         });
-        let at_once = FILES_AT_ONCE.min(open_files / 2) as usize;
+        let at_once = within_open_files(FILES_AT_ONCE);
         let outcomes = uploads.buffer_unordered(at_once).chain(stream::iter(failures).map(Err));
         let outcome = putting.transfer.finish(&putting.drawer, outcomes).await;
         if let files @ 1.. = putting.with_other_attributes.get()
@@ -168,7 +166,7 @@ impl Putting {
         let share = transfer.progress.share(*size_bytes);
         let turn = Cell::new(Some(self.uploads.acquire().await?));
         let stamp = Stamp::of(path)?;
-        let checking = self.checks.acquire().await?;
+        let checking = self.checks.take(*size_bytes).await;
         let kept = match &self.upkeep {
             Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
             None => None,
@@ -212,7 +210,7 @@ impl Putting {
         };
         despite_outages(put).await?;
         drop(paying);
-        let checking = self.checks.acquire().await?;
+        let checking = self.checks.take(*size_bytes).await;
         let receipt =
             check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
         let receipt = receipt.context(match Stamp::of(path) {
@@ -228,14 +226,14 @@ impl Putting {
             upkeep.check_new(&receipt).await?;
         }
         if let Some(own) = own.filter(|own| own.outdates(&receipt)) {
-            self.check_is_a_restore(own, &receipt)?;
+            self.check_lower_version(own, &receipt)?;
         }
         drop((room, turn));
         self.report(Done::Saved, file, stamp, receipt).await
     }
 
-    /// A gateway that was restored from a backup may number a new version below the lab's last.
-    fn check_is_a_restore(&self, own: &Own, shown: &Receipt) -> Result<()> {
+    /// A gateway chooses the numbers, so the lab's own order counts for more than they do.
+    fn check_lower_version(&self, own: &Own, shown: &Receipt) -> Result<()> {
         ensure!(
             !own.has_left_behind(shown),
             "the gateway gave the receipt of a version that you have since replaced, so do not \
@@ -247,8 +245,8 @@ impl Putting {
              count it as saved: give each its own --receipts"
         );
         let warning = format!(
-            "warning: the gateway numbered {} below your last receipt for it, so it may have been \
-             restored from a backup: `audit` your other files",
+            "warning: the gateway numbered {} below your last receipt for it, so it may have lost \
+             track of that one: `audit` your other files",
             Place::of(shown)
         );
         self.transfer.progress.aside(|| note(warning));
@@ -355,7 +353,7 @@ impl Putting {
         ensure!(!self.s3.saw_read_only(), "a read-only gateway cannot have it sealed");
         let ask = async || self.s3.sealed_receipt(bucket, key).await;
         let sealed = however_long_refused(ask).await?;
-        let _checking = self.checks.acquire().await?;
+        let _checking = self.checks.take(sealed.claim.entry.size_bytes()).await;
         self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
         ensure!(
             sealed.claim.entry == masked.claim.entry && likeness(masked, &sealed) == Likeness::Same,

@@ -1,6 +1,6 @@
 //! Answers about lanes.
 
-use protocol::calls::lanes::{EarlierLanesClosed, EndOfLane, LaneEnd, TermsOf};
+use protocol::calls::lanes::{EndOfLane, LaneEnd, TermsOf};
 use protocol::{LaneBatch, LaneId, LaneTerms, PublicKey};
 
 use super::Answers;
@@ -56,13 +56,5 @@ impl Answers<EndOfLane> for Ledger {
             batches if batches.is_empty() && had_batches => LaneEnd::Forgotten,
             batches => LaneEnd::Kept(batches),
         })
-    }
-}
-
-impl Answers<EarlierLanesClosed> for Ledger {
-    fn answer(&self, &EarlierLanesClosed { owner, lease }: &EarlierLanesClosed) -> Option<()> {
-        self.tables.leases.get(owner).filter(|held| held.id == lease)?;
-        let mut owned = self.lanes().filter(|lane| lane.terms.owner == owner);
-        owned.all(|lane| lane.terms.lease == Some(lease)).then_some(())
     }
 }

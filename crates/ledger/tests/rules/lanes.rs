@@ -1,7 +1,7 @@
 //! Opening, freezing and closing lanes, while verifiers hold batches that the ledger lacks.
 
 use ledger::Answers;
-use protocol::calls::lanes::{EarlierLanesClosed, EndOfLane, LaneEnd, TermsOf};
+use protocol::calls::lanes::{EndOfLane, LaneEnd, TermsOf};
 use protocol::calls::question::{Fate, FateOf, Locate};
 use protocol::calls::report::VerdictsOf;
 use protocol::calls::tails::Uncertified;
@@ -192,17 +192,15 @@ fn a_sector_outlives_its_term_until_its_lane_has_closed() {
 }
 
 #[test]
-fn a_successor_waits_for_the_lanes_of_earlier_leases_and_its_predecessor_opens_no_more() {
+fn taking_the_lease_closes_earlier_lanes_and_the_predecessor_opens_no_more() {
     let (mut world, old) = unused_lane(3);
     let other = world.open();
     let stale = world.opening_lane(other);
-    let asked = EarlierLanesClosed { owner: payer().public(), lease: LeaseId(1) };
-    world.must(&payer(), Action::TakeLease { lease: asked.lease, after: None });
+    world.must(&payer(), Action::TakeLease { lease: LeaseId(1), after: None });
     world.rejects(&payer(), stale, Rejection::KeyInUse);
     let new = world.open_lane(other);
-    assert_eq!(world.ledger.answer(&asked), None);
+    assert!(world.sector(old.sector).open);
     world.give_tips();
-    assert_eq!(world.ledger.answer(&asked), Some(()));
     assert_eq!((kept(&world, old), kept(&world, new)), (Some(0), None));
 }
 

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, blocking, lock};
+use fair::Turns;
 use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::Tails;
@@ -33,7 +34,6 @@ pub(crate) use lanes::may_grow;
 use crate::allowance::VerifierAllowances;
 use crate::masked::MaskedStore;
 use crate::metrics::{Metrics, TailVitals};
-use crate::ration::Ration;
 use crate::retention::Retention;
 use crate::seal_queue::SealQueue;
 use crate::store::{Replica, Store, StoreError};
@@ -83,7 +83,7 @@ pub(crate) struct TailKeeper {
     lanes: watch::Sender<HashMap<LaneId, Arc<lanes::Lane>>>,
     /// The segments whose owners are waiting for their seals.
     awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
-    masking: Ration<PublicKey>,
+    masking: Turns<PublicKey>,
     verifiers: Arc<VerifierAllowances>,
 }
 
@@ -118,7 +118,7 @@ impl TailKeeper {
             measured: Notify::new(),
             lanes: watch::Sender::default(),
             awaited: watch::Sender::default(),
-            masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
+            masking: Turns::new(MASKING_TURNS, WAITING_PLACES),
             verifiers,
             network,
             reader,

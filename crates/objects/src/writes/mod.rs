@@ -4,7 +4,6 @@ mod backlog;
 mod early_parts;
 mod in_flight;
 mod multipart;
-mod quota;
 mod retries;
 mod settings;
 mod spool;
@@ -16,6 +15,7 @@ use std::time::Duration;
 
 use archive::{Archive, Draft, SaveError, Writer};
 use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint};
+use fair::Permit;
 use futures::TryStreamExt;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
@@ -29,7 +29,6 @@ use self::backlog::{Backlogs, Queued};
 use self::early_parts::PartBacklog;
 pub use self::in_flight::PendingWrite;
 use self::in_flight::{Completion, Outcome, WritesInFlight};
-use self::quota::Permit;
 use self::settings::{CONTENTION_TIMEOUT, RETRY_INTERVAL};
 use self::spool::{Sender, Spool};
 pub use self::spool::{Staged, Staging};
@@ -167,7 +166,7 @@ impl Writes {
             reads: reads.clone(),
             accounts: accounts.clone(),
             in_flight,
-            backlogs: Backlogs::new(busy_bytes, handles.profile.window() / 8),
+            backlogs: Backlogs::new(busy_bytes),
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             is_read_only: options.read_only,
@@ -367,18 +366,13 @@ impl Writes {
     }
 
     /// Small bodies need no line, since memory bounds them, and an upload's parts are in already.
-    fn join_backlog(
-        &self,
-        tenant: &str,
-        content: &Content,
-    ) -> Result<Option<Queued<'_>>, SaveError> {
+    fn join_backlog(&self, tenant: &str, content: &Content) -> Result<Option<Queued<'_>>, Failure> {
         let Content::Staged(bodies) = content else { return Ok(None) };
         match &bodies[..] {
             [body] if body.is_on_disk() && body.early_part.is_none() => self
                 .backlogs
-                .join(tenant, body.size_bytes, Instant::now())
-                .map(Some)
-                .ok_or(SaveError::Busy),
+                .join(tenant, body.size_bytes, self.archive.throughput(), Instant::now())
+                .map(Some),
             _ => Ok(None),
         }
     }

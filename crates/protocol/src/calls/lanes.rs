@@ -9,8 +9,7 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    BatchHeader, Certified, Committed, Lane, LaneId, LaneTerms, LeaseId, Locked, MAX_BATCHES_AHEAD,
-    PublicKey, Signed,
+    BatchHeader, Certified, Committed, Lane, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Signed,
 };
 
 /// The owner announces a new lane to a node, which fetches its terms and dials the verifiers.
@@ -110,14 +109,3 @@ pub enum LaneEnd {
 }
 
 asks!(EndOfLane, "ledger/lane-end/1" => LaneEnd);
-
-/// Waits until the owner has this lease, and every lane of its earlier leases has closed.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct EarlierLanesClosed {
-    /// The gateway's key.
-    pub owner: PublicKey,
-    /// The lease that it has just taken.
-    pub lease: LeaseId,
-}
-
-asks!(EarlierLanesClosed, "ledger/earlier-lanes-closed/1" => ());

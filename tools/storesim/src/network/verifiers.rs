@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::{Answers, Ledger};
-use protocol::calls::lanes::{Commit, EarlierLanesClosed, EndOfLane, TermsOf};
+use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
     SectorsOf,
@@ -94,7 +94,6 @@ impl Verifiers {
             question::<GetStatus>,
             question::<TermsOf>,
             question::<EndOfLane>,
-            question::<EarlierLanesClosed>,
         ];
         (questions.into_iter().find_map(|question| question(ledger, request)))
             .or_else(|| request.serve(submit))
