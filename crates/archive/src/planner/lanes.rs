@@ -119,6 +119,13 @@ impl Sectors {
         self.up(now).filter_map(lacks).min().unwrap_or(false)
     }
 
+    /// Whether the next new segment would have to take pads that are kept for small files.
+    pub(super) fn is_down_to_reserve(&self, now: Duration) -> bool {
+        let unused = self.up(now).filter(|it| matches!(it.lane, Lane::Unused { .. }));
+        let all_are_reserve = unused.map(|it| !it.lane.is_spare_for(Pads::Unreserved)).min();
+        all_are_reserve.unwrap_or_else(|| self.lack(Pads::Unreserved, now))
+    }
+
     /// Finds the best lane that is not `held_up` and has no barred node. Fuller is better, since every
     /// segment is paid for whole. Then longer sectors are better, since they cost less to prove.
     pub(super) fn pick(
@@ -160,7 +167,13 @@ impl Sectors {
                 && self.nodes.are_up(&sector.nodes, now);
             let strikes = self.nodes.strikes(&sector.nodes, now);
             let trust = (self.is_sound(sector, now), Reverse(strikes));
-            is_free.then_some((trust, first_page, (sector.segments, Reverse(opened)), lane, index))
+            is_free.then_some((
+                trust,
+                first_page,
+                (sector.lane.is_spare_for(Pads::Unreserved), sector.segments, Reverse(opened)),
+                lane,
+                index,
+            ))
         });
         let (_, first_page, _, lane, index) = offers.max()?;
         let nodes = self.open[&lane.sector].nodes.clone();

@@ -321,7 +321,7 @@ impl Planner {
             Source::Backlog(class) => {
                 self.queues[class as usize].tenants(|waiting| waiting >= self.segment_bytes)
             }
-            Source::Shared(Class::Small) if self.sectors.lack(Pads::Unreserved, now) => {
+            Source::Shared(Class::Small) if self.sectors.is_down_to_reserve(now) => {
                 &self.queues[Class::Small as usize].tenants(|_| true)
                     - &self.barred_from_reserve(now)
             }
