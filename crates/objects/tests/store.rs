@@ -146,9 +146,10 @@ async fn a_copy_that_was_kept_without_a_receipt_does_not_bring_a_deleted_file_ba
                 .for_each(|it| (it.open, it.ends) = (false, it.ends.after(9)));
             world.forgotten.insert(record.place.sector);
         });
-    })
-    .await;
-    run(&standin, &folder.path().join("first"), async |store| {
+        let newest = async || store.reads.version(&name, None).await.unwrap();
+        while newest().await.is_some_and(|it| it.claim.record.place == record.place) {
+            store.leadership.confirm_lease().await.unwrap();
+        }
         assert_eq!(contents(store, &["file"]).await.0, [Some(bytes.clone())]);
         write(store, "file", Kind::Deletion, None).await;
     })
