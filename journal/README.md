@@ -237,3 +237,4 @@ These are fixed, or went with the code that had them:
 - [The planner held back a real day](pacing-a-real-day.md)
 - [What a byte costs a gateway, and why folders were slow](large-files-and-copies.md)
 - [Refusing uploads by their expected wait](overload.md)
+- [The gateway's side of lanes](lanes-at-the-gateway.md)
