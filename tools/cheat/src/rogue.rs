@@ -11,7 +11,7 @@ use prometheus_client::registry::Registry;
 use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
 use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
 use protocol::calls::tails::{FetchPad, FreePads, FreePadsBySeal, TailsOf};
-use protocol::{Profile, PublicKey, ReplicaId};
+use protocol::{Profile, PublicKey, ReplicaId, Stage};
 use tokio::net::TcpListener;
 
 use crate::{Masker, Trick};
@@ -42,7 +42,11 @@ impl Rogue {
             None => {
                 let question = TailsOf { node: key.public(), known: None };
                 let tails = network.ask(&question, rig::PATIENCE).await?;
-                tails.segments.first().map(|masked| masked.replica)
+                tails
+                    .segments
+                    .iter()
+                    .find(|it| it.stage != Stage::Unused)
+                    .map(|masked| masked.replica)
             }
         };
         Ok(Arc::new(Self { node, network, config, masker: Masker::default(), dropped }))
