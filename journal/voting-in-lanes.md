@@ -41,3 +41,15 @@ Nodes get a mark with each lock share, so the three nodes of a batch now hold ev
 
 `tools/sim/voter-bugs` has 14, each against one rule. Apply one, and run `cargo test -p verifier --lib lanes::`. We compiled all of them into one build behind a switch, and each failed at least one test.
 They do not cover the wait for the sync itself, which is outside `Voter`.
+
+## What went wrong
+
+- The first verifier answered none of the ledger's questions about lanes, so nothing could be saved. The unit tests do not use the router, and the first test with a real committee found it.
+- Six tests with a lying verifier showed its cheating friend passing every window. The friend dropped its first listed replica, which could now be an unused lane, and so lacked nothing.
+
+## What remains
+
+- If more than f journals are lost, or put back while no block is, their lanes never close, and the next takeover of their owners' keys waits for ever. There is no way back yet.
+- Receipt shares count against a caller's 64 KiB/s of unpaced replies, so a busy gateway's will wait for a share of the uplink. Nothing here has been timed.
+- No test cuts a real verifier's power around these syncs, and no unit test reaches the bound of 256 batches. No test on real processes has a liar withhold its tip while another verifier is cut off.
+- `tools/chaos` has not been run on lanes.
