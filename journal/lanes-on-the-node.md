@@ -14,3 +14,11 @@ In a [lane](../docs/lanes.md) the ledger has lent the pad and taken the price fi
 **What it gave up.** Sending a batch again used to mend a damaged copy. Now it only returns the same signature, and the copy is healed once the ledger lists it.
 
 **Audits.** A quorum's answer used to be no older than any receipt. Now the ledger may lack a receipted batch until its lane closes, so an audit asks again until the batch shows or the lane has closed. Otherwise it would report a rollback for a file that was just saved.
+
+## What remains
+
+These each passed once: the node's 71 `running` tests, `cheating_lanes`, `cheating_tails`, `tails`, `quick_receipts`, `trash`, two of `hostile` and one of `lying_gateway`. The test of hoarded lanes first failed on a wrong constant, and now has the rent that the rule gives.
+
+- Not run on lanes: `cheating_nodes`, `decoders`, `damage`, `repair`, `lost_segments`, `outages`, the rest of `hostile` and `lying_gateway`, and the full `cargo xtask cheat`.
+- The new tests have not been seen to fail against planted bugs, and none forces an audit to run ahead of the ledger.
+- A node relies on the connections that it keeps to the verifiers anyway. Nothing warms them further.
