@@ -47,4 +47,38 @@ it missed that one `Commit` can lock several batches, and it expected a close de
 
 The simulations count shares, and then sign with the whole key. So they do not cover combining shares, some of which are bad.
 
+## What is built
 
+The ledger's rules, the verifiers' votes and journal, the nodes' side, and the gateway's planner with the direct paths and the relay. Ordered appends are deleted. A devnet saves and reads through lanes.
+**The branch is not ready to be released:** see the last section.
+
+## What has run
+
+All of it ran with the test profile on a busy machine. The two long simulations used a build from before the last two merges.
+
+| run | result |
+|---|---|
+| the model, with symmetric verifiers merged | It holds over 2.5 million states with restarts, a lost journal and a replacement, 4.0 million with deadlines, and 0.6 million with a silent liar. Each of 15 broken variants fails |
+| `sim --lane`, seeds 0 to 10,999 | None broken. Of the last 10,000, 4,636 had verifiers on two forks, 2,567 lost a journal, and 58 made a receipt after the close |
+| `sim`, seeds 1,000 to 1,599 | None broken. 138 kept a batch twice, and 134 kept one without a receipt |
+| the 11 planted bugs with `Options: --lane`, 100 seeds each | All caught. They were switched on one at a time in a single build, not through `cargo xtask plant`. Three were caught by only 1 to 3 seeds (too few tips, a lost journal, a share after a tip), so their patches now ask for 1,000 |
+| on real processes: the five tests of `upgrades`, `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the last two merges. So the networks and receipts of release 0.1 open |
+SUITE
+
+## What remains
+
+Each role's page lists its own gaps and failing tests too. The worst come first.
+
+1. **A rebuild may miss a duplicate.** If it reads two copies of a batch that holds only pieces in different attempts, it does not note them, which could revive a deleted file. This was found by reading.
+2. **After a gateway's crash, a batch kept without a receipt is a gap until it is sealed,** so all older names wait, and not only its own.
+3. **Nothing has been timed.** Run `tools/wan` alternately on release 0.1 and on this branch: small files, 1 and 8 MiB, a verifier, a node and a region failing, 0.1% loss, seven verifiers, the relay alone, and the first upload after an idle hour.
+4. **The whole suite has not run,** nor have the chaos runs or the independent check of the promises. Nobody who did not write the code has attacked it. Many tests assume that the ledger knows a batch when its receipt arrives.
+   `Rig::wait_until_sealed` now waits two ticks first, which has not been run. Other waits for `masked_bytes == 0`, in `tests/network`, `tools/chaos`, `tools/load`, `tools/promises` and `tools/upgrade`, can still end too soon.
+5. **Nobody else has checked the changed tests.** At the ledger, `model_of_a_batch` and the tests of refused, expired and hanging appends went with that code. Tests that expected the ledger's certificate for a masked batch now expect none.
+   The migration's tests replay blocks that the last commit with ordered appends recorded, in `crates/ledger/tests/blocks`. Two pinned hashes went with `AppendBatch` and `Masked`.
+6. **If more than f verifiers lose their journals, their lanes never close.** That contradicts nothing, but it blocks those sectors' repair, their owner's takeover and every handover. There is no way out yet.
+7. **A masked batch's shares can become unobtainable,** if fewer than 2f+1 of its signers remain, as after a handover or a lost journal. Nodes fetch its certificate within a slot or so, but a rebuild should use theirs. Recording receipts in `Advance` would close this, at one signature check for each batch.
+8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
+   The earlier planted bugs have not been run again, and the whole-network simulation has had 600 new seeds, not 10,000. FUZZ
+9. `protocol::Lane`, the class of a connection, should become `TrafficClass`. That was put off because it touches 33 files that were still being changed. `ledger::Lane` is the new one.
+10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` still describe ordered appends.

@@ -129,8 +129,10 @@ impl Rig {
     /// Waits until every replica of everything is sealed.
     pub async fn wait_until_sealed(&self) {
         // Receipts run ahead of the ledger by up to a slot.
-        let heard = self.ask(Now).await.tick.after(2);
-        wait_for("the last batches", async || self.ask(Now).await.tick >= heard).await;
+        let network = self.network();
+        let tick = async || network.ask(&Now, crate::PATIENCE).await.unwrap().tick;
+        let heard = tick().await.after(2);
+        wait_for("the last batches", async || tick().await >= heard).await;
         wait_for("every seal", async || self.status().await.masked_bytes == 0).await;
     }
 
