@@ -1,6 +1,6 @@
 # Receipts without consensus
 
-[The protocol](../docs/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md) have a page of their own.
+[The protocol](../docs/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md), [nodes](lanes-on-the-node.md) and [the gateway](lanes-at-the-gateway.md) have a page each.
 
 ## The problem
 
@@ -61,9 +61,9 @@ All of it ran with the test profile on a busy machine. The two long simulations 
 | the model, with symmetric verifiers merged | It holds over 2.5 million states with restarts, a lost journal and a replacement, 4.0 million with deadlines, and 0.6 million with a silent liar. Each of 15 broken variants fails |
 | `sim --lane`, seeds 0 to 10,999 | None broken. Of the last 10,000, 4,636 had verifiers on two forks, 2,567 lost a journal, and 58 made a receipt after the close |
 | `sim`, seeds 1,000 to 1,599 | None broken. 138 kept a batch twice, and 134 kept one without a receipt |
-| the 11 planted bugs with `Options: --lane`, 100 seeds each | All caught. They were switched on one at a time in a single build, not through `cargo xtask plant`. Three were caught by only 1 to 3 seeds (too few tips, a lost journal, a share after a tip), so their patches now ask for 1,000 |
-| on real processes: the five tests of `upgrades`, `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the last two merges. So the networks and receipts of release 0.1 open |
-SUITE
+| the planted bugs with `Options: --lane`, but for `false-pages`, 100 seeds each | All 11 caught. They were switched on one at a time in a single build, not through `cargo xtask plant`. Three were caught by only 1 to 3 seeds (too few tips, a lost journal, a share after a tip), so their patches now ask for 1,000 |
+| on real processes: the five tests of `upgrades`, the one of `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the last two merges. So the networks and receipts of release 0.1 open |
+| the tests of `ledger`, `protocol`, `sim`, `storesim` and `xtask`, before the last merge | 374 of 375 passed. The other found that two planted bugs no longer applied. They were planted again, and have not been run |
 
 ## What remains
 
@@ -81,4 +81,4 @@ Each role's page lists its own gaps and failing tests too. The worst come first.
 8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
    The earlier planted bugs have not been run again, and the whole-network simulation has had 600 new seeds, not 10,000. FUZZ
 9. `protocol::Lane`, the class of a connection, should become `TrafficClass`. That was put off because it touches 33 files that were still being changed. `ledger::Lane` is the new one.
-10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` still describe ordered appends.
+10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` have not been gone through for ordered appends.
