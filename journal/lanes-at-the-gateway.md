@@ -29,6 +29,8 @@ A rebuild notes the batches that it sees twice.
 
 ## What remains
 
-- A rebuild misses a duplicate batch of pieces if it reads the two copies in different attempts.
+- A rebuild misses a duplicate batch of pieces if it reads the two copies in different attempts. That copy could outlive its tombstone. This is an open bug, found by reading, and has no test.
 - After a crash, a batch that was kept without a receipt leaves its sector unread until it is sealed, and so every older name waits, and not only its own. Saving its bytes in a fresh lane would end that.
 - A takeover looks for pieces on the ledger, which may be a slot behind another gateway's lane.
+- Of the gateway's network tests, only `leases`, two of `s3` and one of `keeping` were run here, and passed. `endings`, `gateways`, `renewal`, `large_uploads` and the rest of those two were not. No latency has been measured on real processes.
+- The changes to the tests in `crates/archive` have had no independent check.
