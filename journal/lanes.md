@@ -80,5 +80,5 @@ Each role's page lists its own gaps and failing tests too. The worst come first.
 7. **A masked batch's shares can become unobtainable,** if fewer than 2f+1 of its signers remain, as after a handover or a lost journal. Nodes fetch its certificate within a slot or so, but a rebuild should use theirs. Recording receipts in `Advance` would close this, at one signature check for each batch.
 8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
    The earlier planted bugs have not been run again, and the whole-network simulation has had 600 new seeds, not 10,000. FUZZ
-9. `protocol::Lane`, the class of a connection, should become `TrafficClass`. That was put off because it touches 33 files that were still being changed. `ledger::Lane` is the new one.
+9. The class of a connection is now `TrafficClass`, but comments and variables in `net`, and some guides, still call it a lane.
 10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` have not been gone through for ordered appends.

@@ -48,7 +48,7 @@ pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
 pub use rejection::Rejection;
 pub use release::{RULES_VERSION, Release};
-pub use rpc::{Call, Lane, Peer};
+pub use rpc::{Call, Peer, TrafficClass};
 pub use sector::{Grant, REPLICAS, RepairTerms, SeatInfo, SectorInfo};
 pub use segment_set::SegmentSet;
 pub use statement::{Signed, Statement};

@@ -8,7 +8,7 @@ use futures::future::{self, BoxFuture};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
 use protocol::calls::question::Question;
 use protocol::calls::tails::FreePadsBySeal;
-use protocol::{Action, Effect, Lane, LaneId, Peer, REPLICAS, Rejection, SectorId};
+use protocol::{Action, Effect, LaneId, Peer, REPLICAS, Rejection, SectorId, TrafficClass};
 
 use crate::planner::Event;
 
@@ -25,7 +25,7 @@ pub(super) async fn probe(network: &Network, node: &Peer) -> Option<Vec<(seal::P
 
 /// The next batch or read should not have to shake hands first.
 pub(super) async fn warm(network: &Network, node: &Peer) {
-    _ = network.client().warm(node, Lane::Bulk, PROBE_TIMEOUT).await;
+    _ = network.client().warm(node, TrafficClass::Bulk, PROBE_TIMEOUT).await;
 }
 
 pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Claim) -> Event {

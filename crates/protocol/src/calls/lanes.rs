@@ -9,7 +9,8 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    BatchHeader, Certified, Committed, Lane, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Signed,
+    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Signed,
+    TrafficClass,
 };
 
 /// The owner announces a new lane to a node, which fetches its terms and dials the verifiers.
@@ -30,7 +31,7 @@ pub struct MaskBatch {
 }
 
 call!(MaskBatch, "node/mask/2" => Result<Signed<Committed>, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
 /// One batch in a [`Commit`].

@@ -8,8 +8,8 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    Certified, Lane, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId,
-    TailSegment, Within,
+    Certified, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, TailSegment,
+    TrafficClass, Within,
 };
 
 /// Asks how many pads a node has free for the caller, of the seal that it has most of. The answer
@@ -43,7 +43,7 @@ call!(SealSoon, "node/seal-soon/1" => Result<(), NodeError>);
 pub struct FetchPad(pub PadId);
 
 call!(FetchPad, "node/pad/1" => Result<Bytes, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks a verifier for a share of a batch's certificate. Like a question, it waits a while for an
@@ -160,7 +160,7 @@ impl BatchList {
 }
 
 call!(ListBatches, "node/batches/1" => Result<BatchList, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 
 /// A sector's owner asks a node for the certificates of the batches that it holds masked in a segment.
@@ -174,7 +174,7 @@ pub struct ListCertified {
 }
 
 call!(ListCertified, "node/certified/1" => Result<Vec<Certified<Saved>>, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = 8 << 20);
 
 /// What are the data roots of all of this sector's segments? `None` if it has none, or has ended.
