@@ -14,8 +14,8 @@ use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
 use protocol::calls::{
-    directory::*, faults::*, lanes::*, node::*, question::*, release::*, report::*, tails::*, traffic::*,
-    verifier::*, witness::*,
+    directory::*, faults::*, lanes::*, node::*, question::*, release::*, report::*, tails::*,
+    traffic::*, verifier::*, witness::*,
 };
 use verifier::inspect::{Decode, Hail};
 use verifier::lanes::Commits;
