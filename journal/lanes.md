@@ -54,16 +54,17 @@ The ledger's rules, the verifiers' votes and journal, the nodes' side, and the g
 
 ## What has run
 
-All of it ran with the test profile on a busy machine. The two long simulations used a build from before the last two merges.
+All of it ran with the test profile on a busy machine. The two long simulations used an earlier build of this branch.
 
 | run | result |
 |---|---|
 | the model, with symmetric verifiers merged | It holds over 2.5 million states with restarts, a lost journal and a replacement, 4.0 million with deadlines, and 0.6 million with a silent liar. Each of 15 broken variants fails |
 | `sim --lane`, seeds 0 to 10,999 | None broken. Of the last 10,000, 4,636 had verifiers on two forks, 2,567 lost a journal, and 58 made a receipt after the close |
 | `sim`, seeds 1,000 to 1,599 | None broken. 138 kept a batch twice, and 134 kept one without a receipt |
+| `sim --flapping`, seeds 2,000 to 2,199 | None broken. A first try was cut off at 75 s with no result, and so were `--gang` and `--outages` |
 | the planted bugs with `Options: --lane`, but for `false-pages`, 100 seeds each | All 11 caught. They were switched on one at a time in a single build, not through `cargo xtask plant`. Three were caught by only 1 to 3 seeds (too few tips, a lost journal, a share after a tip), so their patches now ask for 1,000 |
-| on real processes: the five tests of `upgrades`, the one of `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the last two merges. So the networks and receipts of release 0.1 open |
-| the tests of `ledger`, `protocol`, `sim`, `storesim` and `xtask`, before the last merge | 374 of 375 passed. The other found that two planted bugs no longer applied. They were planted again, and have not been run |
+| on real processes: the five tests of `upgrades`, the one of `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the catalogue gained its table of duplicates. So the networks and receipts of release 0.1 open |
+| the tests of `ledger`, `protocol`, `sim`, `storesim` and `xtask`, a few commits before this one | 374 of 375 passed. The other found that two planted bugs no longer applied. They were planted again, and have not been run |
 
 ## What remains
 
@@ -79,6 +80,6 @@ Each role's page lists its own gaps and failing tests too. The worst come first.
 6. **If more than f verifiers lose their journals, their lanes never close.** That contradicts nothing, but it blocks those sectors' repair, their owner's takeover and every handover. There is no way out yet.
 7. **A masked batch's shares can become unobtainable,** if fewer than 2f+1 of its signers remain, as after a handover or a lost journal. Nodes fetch its certificate within a slot or so, but a rebuild should use theirs. Recording receipts in `Advance` would close this, at one signature check for each batch.
 8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
-   The earlier planted bugs have not been run again, and the whole-network simulation has had 600 new seeds, not 10,000. FUZZ
+   The earlier planted bugs have not been run again, and the whole-network simulation has had 800 new seeds, not 10,000, and none with `--gang` or `--outages`. The fuzz targets compile, and have not been run.
 9. The class of a connection is now `TrafficClass`, but comments and variables in `net`, and some guides, still call it a lane.
 10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` have not been gone through for ordered appends.
