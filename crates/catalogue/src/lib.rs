@@ -17,7 +17,6 @@ mod counts;
 mod database;
 mod doubts;
 mod dues;
-mod duplicates;
 #[cfg(any(test, feature = "laboratory"))]
 pub mod fixtures;
 mod gaps;

@@ -97,7 +97,6 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
             reading: None,
             membership,
             runtimes,
-            is_handover_held: false,
         },
     ))
 }

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use protocol::{PublicKey, SecretKey, Signature, TrafficClass};
+use protocol::{Lane, PublicKey, SecretKey, Signature};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -30,15 +30,14 @@ const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
-const LANES: [TrafficClass; 4] =
-    [TrafficClass::Proof, TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Lease];
+const LANES: [Lane; 4] = [Lane::Proof, Lane::Control, Lane::Bulk, Lane::Lease];
 
-fn alpn(lane: TrafficClass) -> &'static [u8] {
+fn alpn(lane: Lane) -> &'static [u8] {
     match lane {
-        TrafficClass::Proof => b"lanternvault/1/proof",
-        TrafficClass::Control => b"lanternvault/1/control",
-        TrafficClass::Bulk => b"lanternvault/1/bulk",
-        TrafficClass::Lease => b"lanternvault/1/lease",
+        Lane::Proof => b"lanternvault/1/proof",
+        Lane::Control => b"lanternvault/1/control",
+        Lane::Bulk => b"lanternvault/1/bulk",
+        Lane::Lease => b"lanternvault/1/lease",
     }
 }
 
@@ -78,7 +77,7 @@ impl Connector {
         &self,
         socket: TcpStream,
         key: PublicKey,
-        lane: TrafficClass,
+        lane: Lane,
     ) -> Result<Dialled, Error> {
         let mut config = ClientConfig::clone(&self.0);
         config.dangerous().set_certificate_verifier(Arc::new(HoldsItsKey(Some(key))));
@@ -87,7 +86,7 @@ impl Connector {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             let inflow = Inflow::from_server(lane);
-            let silence = (lane == TrafficClass::Bulk).then(Silence::default);
+            let silence = (lane == Lane::Bulk).then(Silence::default);
             let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
@@ -120,7 +119,7 @@ impl Acceptor {
     pub(crate) async fn accept(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Accepted, (PublicKey, TrafficClass))> {
+    ) -> io::Result<(Accepted, (PublicKey, Lane))> {
         socket.set_nodelay(true)?;
         let inflow = Inflow::from_caller();
         let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence: None };
@@ -144,7 +143,7 @@ fn identity(key: &SecretKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public.into()], signer))
 }
 
-fn agreed(session: &CommonState) -> io::Result<(PublicKey, TrafficClass)> {
+fn agreed(session: &CommonState) -> io::Result<(PublicKey, Lane)> {
     let key = session.peer_certificates().and_then(|shown| parse_key(shown.first()?).ok());
     let lane = LANES.into_iter().find(|&lane| session.alpn_protocol() == Some(alpn(lane)));
     key.zip(lane).ok_or_else(|| io::Error::other("the other end named no key or no lane"))

@@ -4,7 +4,6 @@ mod canvass;
 mod certify;
 mod committee;
 mod demand;
-mod lanes;
 mod submit;
 mod tails;
 

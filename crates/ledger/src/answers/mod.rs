@@ -3,7 +3,6 @@
 mod clients;
 mod directory;
 mod duties;
-mod lanes;
 mod nodes;
 mod people;
 mod release;

@@ -56,7 +56,7 @@ impl Ledger {
         self.update_fill_limits();
         self.forget_old_outcomes();
         self.refuse_overdue_repairs();
-        self.freeze_useless_lanes();
+        self.refuse_overdue_batches();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);
         }

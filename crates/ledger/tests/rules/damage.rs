@@ -32,7 +32,8 @@ impl Scene {
     fn with_a_masked_last_segment() -> Self {
         let mut world = World::new(6, 6);
         let sector = world.save(SECTOR_SEGMENTS - 1);
-        world.save_segment(sector);
+        world.begin_segment(sector);
+        world.pass_batch_checks();
         Self { first_holders: world.holders(sector), world, sector, ruined: BTreeSet::new() }
     }
 

@@ -42,7 +42,9 @@ fn every_credit_of_collateral_that_is_taken_has_its_reason() {
     let [forger, loser, _] = world.holders(sector);
     let stake = profile().prices.segment_collateral;
 
-    world.must(&key("node", forger), world.offering(forger, 100));
+    let pad = *world.free_pads(forger).last().unwrap();
+    world.must(&key("node", forger), Action::WithdrawPad(pad));
+    world.must(&key("node", forger), world.offering(forger, pad.0));
     world.inspect(Scope::Pad, Finding::Forged);
     assert_eq!(
         faults(&world, forger),

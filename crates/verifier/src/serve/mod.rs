@@ -1,7 +1,6 @@
 //! Every call that a verifier answers.
 
 mod call_back;
-mod lanes;
 mod ration;
 mod uplink;
 mod watchlist;
@@ -17,7 +16,6 @@ use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::lanes::{EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
@@ -27,7 +25,7 @@ use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
-use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
+use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
@@ -64,7 +62,6 @@ pub(crate) struct Desk {
     watchlist: Arc<Watchlist>,
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
-    lanes: lanes::Caches,
 }
 
 pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
@@ -77,7 +74,6 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         prompt_calls,
         watchlist,
         committee: Mutex::default(),
-        lanes: <_>::default(),
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);
@@ -88,9 +84,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .know(move |key| desk.vouches_for(*key))
         .route(submit)
         .route(certify)
-        .route(lanes::commit)
-        .route(lanes::open)
-        .route(lanes::certify_batch)
+        .route(certify_batch)
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
@@ -111,8 +105,6 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<ReleaseOf>)
         .route(prompt::<CustodyOf>)
         .route(prompt::<IsDecoded>)
-        .route(prompt::<TermsOf>)
-        .route(prompt::<EndOfLane>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
@@ -197,11 +189,15 @@ async fn certify(
     caller: PublicKey,
     call: Certify,
 ) -> Option<Result<Endorsed<Saved>, Refused>> {
-    let ration = desk.ration(caller);
-    match desk.wait_for(&ration, |head| Some((head.ledger.saved(&call)?, head.clone()))).await? {
-        (Ok(saved), head) => desk.endorse(&ration, head, saved).await.map(Ok),
-        (Err(refused), _) => Some(Err(refused)),
-    }
+    desk.certify(caller, |ledger| ledger.saved(&call)).await
+}
+
+async fn certify_batch(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    call: CertifyBatch,
+) -> Option<Result<Endorsed<Saved>, Uncertified>> {
+    desk.certify(caller, |ledger| ledger.saved_batch(&call)).await
 }
 
 async fn certify_committee(
@@ -362,6 +358,19 @@ impl Desk {
             }
         };
         timeout(LONG_POLL, found).await.ok()
+    }
+
+    /// Waits for the ledger's last word on some bytes, and signs it if they were saved.
+    async fn certify<E>(
+        &self,
+        caller: PublicKey,
+        outcome: impl Fn(&Ledger) -> Option<Result<Saved, E>>,
+    ) -> Option<Result<Endorsed<Saved>, E>> {
+        let ration = self.ration(caller);
+        match self.wait_for(&ration, |head| Some((outcome(&head.ledger)?, head.clone()))).await? {
+            (Ok(saved), head) => self.endorse(&ration, head, saved).await.map(Ok),
+            (Err(refused), _) => Some(Err(refused)),
+        }
     }
 
     fn take_place<'a>(&self, places: &'a Semaphore) -> Option<impl Drop + use<'a>> {
