@@ -9,11 +9,12 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [where a batch's labels lie](seal-memory-layout.md) · [an independent review](seal-review.md) · [restoring the margin](seal-margin.md)
 
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
-[pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md) · [sampling masked copies](sampled-masked-copies.md)
+[pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md) · [sampling masked copies](sampled-masked-copies.md) · [lanes on the node](lanes-on-the-node.md)
 
 **The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
 [tails and their deadlines](tails-in-the-ledger.md) · [money](money.md) · [outages and maintenance](outages.md) · [the repair queue](repair-queue.md) · [copysets](copysets.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md) ·
+[receipts without consensus](lanes.md) · [how a verifier votes in lanes](voting-in-lanes.md) ·
 [recovery that never rolls back](no-rollback.md) · [upgrading a live network](upgrading-a-live-network.md) · [offers of copies](offers.md)
 
 **Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
@@ -233,3 +234,7 @@ These are fixed, or went with the code that had them:
 - [`/_ready` hung behind one silent connection to PostgreSQL](bug-ready-hangs-with-the-database.md)
 - [A PUT was taken for a retry, although the file's tags had changed](bug-put-joined-past-new-tags.md)
 - [A rebuild doubted files although every tombstone had been kept](bug-needless-doubts.md)
+- [The planner held back a real day](pacing-a-real-day.md)
+- [What a byte costs a gateway, and why folders were slow](large-files-and-copies.md)
+- [Refusing uploads by their expected wait](overload.md)
+- [The gateway's side of lanes](lanes-at-the-gateway.md)

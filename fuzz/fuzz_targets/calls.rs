@@ -14,10 +14,11 @@ use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
 use protocol::calls::{
-    directory::*, faults::*, node::*, question::*, release::*, report::*, tails::*, traffic::*,
-    verifier::*, witness::*,
+    directory::*, faults::*, lanes::*, node::*, question::*, release::*, report::*, tails::*,
+    traffic::*, verifier::*, witness::*,
 };
 use verifier::inspect::{Decode, Hail};
+use verifier::lanes::Commits;
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 use verifier::state::{Digest, FetchParts, ListCheckpoints};
 
@@ -79,7 +80,12 @@ const CALLS: &[fn(&[u8])] = &[
     call::<MaskBatch>,
     call::<FreePads>,
     call::<FreePadsBySeal>,
-    call::<ExpectBatches>,
+    call::<ExpectLane>,
+    commit,
+    call::<Open>,
+    call::<ShowLock>,
+    question::<TermsOf>,
+    question::<EndOfLane>,
     call::<SealSoon>,
     call::<FetchPad>,
     certify_batch,
@@ -129,6 +135,12 @@ fn certify(bytes: &[u8]) {
 fn certify_batch(bytes: &[u8]) {
     call::<CertifyBatch>(bytes);
     decode(bytes).map(|asked| WORLD.ledger.saved_batch(&asked));
+}
+
+fn commit(bytes: &[u8]) {
+    call::<Commit>(bytes);
+    let checked = decode(bytes).map(|commit| Commits::check(&WORLD.ledger, &commit));
+    assert!(checked.is_none_or(|it| it.is_err()), "a made-up signature passed");
 }
 
 fn pulses(bytes: &[u8]) {

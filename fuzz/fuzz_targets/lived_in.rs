@@ -22,14 +22,16 @@ pub(crate) static WORLD: LazyLock<World> = LazyLock::new(|| {
     world.windows(3);
     world.save(1);
 
-    // One tail is being sealed, one is filling, and one has its first batch in flight.
+    // One tail is being sealed, one is filling, and one has an unused lane.
     world.top_up_pads();
     let (sealing, _) = world.save_tail();
     world.complete(sealing, 0);
     world.top_up_pads();
     world.save_tail();
     let starting = world.open();
-    world.begin_segment(starting);
+    world.top_up_pads();
+    world.open_lane(starting);
+    world.gives_tips = false;
     world.commit_seals(world.holders(sealing)[0]);
     world
 });

@@ -6,10 +6,8 @@ mod lived_in;
 
 use arbitrary::Arbitrary;
 use fuzz::Damage;
-use ledger::Answers;
 use lived_in::world::{World, data_roots, key, payer, sealed_roots, treasury, verifier};
 use lived_in::{NODES, WORLD};
-use protocol::calls::question::{Locate, Now};
 use protocol::*;
 
 const MAX_STEPS: usize = 24;
@@ -19,7 +17,7 @@ enum Step {
     Slot,
     Checks,
     Repairs,
-    BatchChecks,
+    Tips,
     Seals,
     /// One of [`actions`], perhaps damaged, and perhaps from another author.
     Send {
@@ -46,7 +44,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::Slot => world.slot(),
             Step::Checks => world.pass_checks(),
             Step::Repairs => world.commit_repairs(),
-            Step::BatchChecks => world.pass_batch_checks(),
+            Step::Tips => world.give_tips(),
             Step::Seals => world.seal_all_but(&[]),
             Step::Send { which, numbers, damage, author } => {
                 let all = actions(&world, numbers);
@@ -105,8 +103,13 @@ fn actions(
     let pad = PadId(end);
     let seal = world.ledger.profile().seal;
     let batch = proof::Batch { first_page: end, pages: count % 8, hash: data_roots(1)[0] };
-    let placed = PlacedBatch { segment: first, batch };
-    let masked = signed_by_seats(world, sector, placed, pad, u32::from(small[0] >> 3));
+    let lane = LaneId { sector, segment: first };
+    let commitments = [proof::Commitment([small[0]; 32]); REPLICAS];
+    let batches = vec![LaneBatch { batch, is_last: small[0] >= 192, commitments }];
+    let genuine = world.locked(lane, &batches);
+    let invented = LockedBatches { first: count, batches, lock: world.beacon(round) };
+    let locked = genuine.unwrap_or(invented);
+    let journal = Vote::Journal { id: end.into(), replaces: (first > 0).then_some(first.into()) };
     let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
         (treasury(), Action::Issue { to, amount }),
@@ -153,8 +156,13 @@ fn actions(
         (own.clone(), Action::OfferPad { pad, seal, root: data_roots(1)[0] }),
         (own.clone(), Action::WithdrawPad(pad)),
         (own.clone(), Action::CommitSeals(vec![commit; 1 + usize::from(small[0] >> 7)])),
-        (payer(), Action::AppendBatch(masked.into())),
-        (payer(), Action::CompleteSegment { sector, segment: first }),
+        (payer(), Action::RetiredAppend),
+        (payer(), Action::RetiredCompletion),
+        (payer(), Action::OpenLane { lane, lease: (end > 0).then_some(lease) }),
+        (payer(), Action::Freeze(lane)),
+        (voter.clone(), Action::Vote(Vote::Advance(lane, locked.clone()))),
+        (voter.clone(), Action::Vote(Vote::Tip(lane, (count > 0).then_some(locked)))),
+        (voter.clone(), Action::Vote(journal)),
         (own.clone(), Action::AnnounceRelease(Release::current())),
         (own, Action::GiveUp(vec![replica; end as usize])),
         (voter.clone(), Action::Vote(report)),
@@ -162,25 +170,4 @@ fn actions(
         (voter.clone(), Action::Vote(Vote::Inspected { scope, replica, serial, finding })),
         (voter, Action::Vote(Vote::Started(large))),
     ]
-}
-
-/// True signatures from a sector's three nodes, if it has any, that are good for so many ticks.
-fn signed_by_seats(
-    world: &World,
-    sector: SectorId,
-    placed: PlacedBatch,
-    pad: PadId,
-    life_ticks: u32,
-) -> [Signed<Masked>; REPLICAS] {
-    let found = world.ledger.answer(&Locate(sector)).flatten();
-    let expires = world.ledger.answer(&Now).unwrap().tick.after(life_ticks);
-    std::array::from_fn(|seat| {
-        let seat = found.as_ref().map(|sector| &sector.seats[seat]);
-        let replica = seat.map_or(ReplicaId { sector, number: 0 }, |seat| seat.replica);
-        let mut keys = (0..NODES).map(|number| key("node", number));
-        let node = keys.find(|key| seat.is_some_and(|seat| seat.node.key == key.public()));
-        let commitment = proof::Commitment([replica.number as u8; 32]);
-        let masked = Masked { replica, placed, pad, commitment, expires };
-        Signed::new(masked, &world.ledger.genesis().key, &node.unwrap_or_else(payer))
-    })
 }

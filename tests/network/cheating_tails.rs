@@ -1,38 +1,40 @@
 //! Nodes and gateways that cheat on pads and tails.
 
 use bytes::Bytes;
-use cheat::{Kind, Payer, Signatures, turn};
+use cheat::{Kind, Payer, turn};
 use client::Network;
 use futures::future::join_all;
 use proof::CHUNK_BYTES;
+use protocol::calls::faults::FaultsOf;
+use protocol::calls::lanes::MaskBatch;
 use protocol::calls::node::{NodeError, Read};
 use protocol::calls::question::{BalanceOf, Now, Time};
 use protocol::calls::report::{HistoryOf, NodeStatus, StatusOf};
-use protocol::calls::tails::{MaskBatch, Tails, TailsOf};
+use protocol::calls::tails::{Tails, TailsOf};
 use protocol::{
-    Action, Credits, Masked, PadState, PlacedBatch, Profile, Rejection, ReplicaId, SeatInfo,
-    SectorInfo, Signed, Tick,
+    Action, Credits, LaneId, PadState, PlacedBatch, Profile, Rejection, ReplicaId, SeatInfo,
+    SectorInfo, Tick,
 };
 use rig::{PATIENCE, Process, Rig, Setup, small_profile, wait_for, wait_for_some};
 
 use crate::cheating_nodes::{assert_only_these_were_ever_faulted, verifiers_logged};
 
 /// So long that a segment stays masked for eight seconds, unless its owner completes it.
-const LONG_WINDOW_SLOTS: u32 = 32;
+pub(crate) const LONG_WINDOW_SLOTS: u32 = 32;
 
 /// Three nodes with no gateway, and a payer who takes its place.
-struct Scene {
-    rig: Rig,
-    payer: Payer,
-    nodes: Vec<Process>,
+pub(crate) struct Scene {
+    pub(crate) rig: Rig,
+    pub(crate) payer: Payer,
+    pub(crate) nodes: Vec<Process>,
 }
 
 impl Scene {
-    async fn honest(window_slots: u32) -> Self {
+    pub(crate) async fn honest(window_slots: u32) -> Self {
         Self::on(Profile { window_slots, ..small_profile() }).await
     }
 
-    async fn on(profile: Profile) -> Self {
+    pub(crate) async fn on(profile: Profile) -> Self {
         let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
         rig.gateways()[0].stop().await;
         wait_for("no tails", async || rig.status().await.masked_bytes == 0).await;
@@ -40,7 +42,7 @@ impl Scene {
     }
 
     /// The first node cheats.
-    async fn with(kind: Kind, window_slots: u32) -> Self {
+    pub(crate) async fn with(kind: Kind, window_slots: u32) -> Self {
         let scene = Self::honest(window_slots).await;
         scene.turn(1, kind).await;
         scene
@@ -55,7 +57,7 @@ impl Scene {
         self.rig.wait_for_windows(0).await;
     }
 
-    async fn open(&self) -> SectorInfo {
+    pub(crate) async fn open(&self) -> SectorInfo {
         wait_for_some("a sector", async || self.payer.open().await).await
     }
 
@@ -72,7 +74,7 @@ impl Scene {
         self.payer.network.ask(&StatusOf(self.nodes[node].id), PATIENCE).await.unwrap().unwrap()
     }
 
-    async fn tails(&self, node: usize) -> Tails {
+    pub(crate) async fn tails(&self, node: usize) -> Tails {
         let question = TailsOf { node: self.nodes[node].id, known: None };
         self.payer.network.ask(&question, PATIENCE).await.unwrap()
     }
@@ -119,7 +121,7 @@ impl Scene {
     }
 
     /// Every node serves the batch, masked and then sealed, and none is ever faulted.
-    async fn keeps(&self, sector: &SectorInfo, placed: PlacedBatch, bytes: &Bytes) {
+    pub(crate) async fn keeps(&self, sector: &SectorInfo, placed: PlacedBatch, bytes: &Bytes) {
         let all_serve_it = async || {
             for seat in &sector.seats {
                 assert!(read(&self.payer.network, seat, placed).await.unwrap() == bytes);
@@ -135,12 +137,7 @@ impl Scene {
         assert_only_these_were_ever_faulted(&self.rig, &[]).await;
     }
 
-    /// Signs a statement with a node's own key.
-    fn signed_by(&self, node: &Process, statement: Masked) -> Signed<Masked> {
-        Signed::new(statement, &self.payer.network.genesis().key, self.network_of(node).key())
-    }
-
-    fn network_of(&self, node: &Process) -> Network {
+    pub(crate) fn network_of(&self, node: &Process) -> Network {
         let key = daemon::load_key(&node.config::<node::Config>().key_file).unwrap();
         Network::new(self.payer.network.genesis().clone(), &key)
     }
@@ -153,8 +150,8 @@ async fn read(network: &Network, seat: &SeatInfo, placed: PlacedBatch) -> Result
     Ok(network.client().call(&seat.node, &call, PATIENCE).await.unwrap()?.bytes)
 }
 
-fn placed(signatures: &Signatures) -> PlacedBatch {
-    signatures[0].statement.placed
+pub(crate) fn placed(call: &MaskBatch) -> PlacedBatch {
+    call.header.statement.lane.place(call.header.statement.batch)
 }
 
 /// The control for all the cheaters here, which differ from this node only in their trick.
@@ -229,9 +226,7 @@ async fn a_batch_that_a_node_faked_or_did_not_keep_is_in_no_certificate() {
         scene.turn(1, kind).await;
         let before = scene.rig.status().await.nodes;
         let sector = scene.open().await;
-        let (_, signatures) = scene.payer.mask(&sector, 0, 12).await;
-        scene.payer.append(&signatures).await.unwrap();
-        assert!(!scene.payer.has_certificate(sector.id, placed(&signatures)).await, "{kind:?}");
+        assert!(scene.payer.save_batch(&sector, 0, 12).await.is_none(), "{kind:?}");
         for (before, after) in before.iter().zip(scene.rig.status().await.nodes) {
             let forfeits = after.collateral < before.collateral;
             assert!(!forfeits || after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
@@ -245,18 +240,11 @@ async fn a_batch_that_a_node_faked_or_did_not_keep_is_in_no_certificate() {
 #[tokio::test]
 async fn a_node_that_commits_to_some_false_pages_is_refused_or_fails_a_challenge_of_its_tail() {
     let scene = Scene::with(Kind::Smudger, LONG_WINDOW_SLOTS).await;
-    let is_faulty = async || scene.status(0).await.faulty_replicas > 0;
     wait_for("false pages to be found in a slot", async || {
-        let sector = scene.open().await;
-        let (_, signatures) = scene.payer.mask(&sector, 0, 12).await;
-        scene.payer.append(&signatures).await.unwrap();
-        if !scene.payer.has_certificate(sector.id, placed(&signatures)).await {
-            return false;
-        }
-        let due = scene.due().await;
-        let is_over = async || is_faulty().await || scene.tails(0).await.segments.is_empty();
-        wait_for("a fault, or the seal", is_over).await;
-        is_faulty().await && scene.now().await.tick < due
+        let sectors = join_all((0..6).map(|_| scene.open())).await;
+        join_all(sectors.iter().map(|it| scene.payer.save_batch(it, 0, 12))).await;
+        let faults = scene.payer.network.ask(&FaultsOf(scene.nodes[0].id), PATIENCE).await.unwrap();
+        faults.iter().any(|(_, it)| it.unopened > 0)
     })
     .await;
     assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
@@ -279,27 +267,8 @@ async fn a_pad_with_one_false_label_is_never_lent() {
         verifier.log().lines().any(|line| line.contains("Pad") && line.contains("Forged"))
     };
     assert!(scene.rig.verifiers().iter().any(found_out));
-    let (_, signatures) = scene.payer.mask(&sector, 0, 1).await;
-    assert_eq!(scene.payer.append(&signatures).await, Err(Rejection::PadUnavailable));
-}
-
-#[tokio::test]
-async fn a_node_cannot_name_a_pad_that_is_lent_or_that_it_never_offered() {
-    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
-    let (first, second) = tokio::join!(scene.open(), scene.open());
-    let (_, saved) = scene.payer.mask(&first, 0, 1).await;
-    scene.payer.append(&saved).await.unwrap();
-    let (bytes, honest) = scene.payer.mask(&second, 0, 1).await;
-    let node = scene.rig.process(&honest[0].author);
-    let lent = saved.iter().find(|it| it.author == node.id).unwrap().statement.pad;
-    for pad in [lent, protocol::PadId(4000)] {
-        let mut signatures = honest.clone();
-        signatures[0] = scene.signed_by(&node, Masked { pad, ..honest[0].statement });
-        assert_eq!(scene.payer.append(&signatures).await, Err(Rejection::PadUnavailable));
-    }
-    scene.payer.append(&honest).await.unwrap();
-    assert!(scene.payer.has_certificate(second.id, placed(&honest)).await);
-    scene.keeps(&second, placed(&honest), &bytes).await;
+    let lane = LaneId { sector: sector.id, segment: 0 };
+    assert_eq!(scene.payer.try_open_lane(lane).await, Err(Rejection::PadUnavailable));
 }
 
 /// The cheater has saved so many segments, and will not get all of them sealed.
@@ -421,94 +390,6 @@ async fn three_nodes_with_their_pads_and_one_copy_pass_until_the_seal_is_due_and
 }
 
 #[tokio::test]
-async fn of_two_batches_for_one_place_one_is_saved_and_nobody_is_faulted() {
-    let scene = Scene::honest(small_profile().window_slots).await;
-    let (payer, sector) = (&scene.payer, scene.open().await);
-    let (one, other) = (payer.mask(&sector, 0, 3).await, payer.mask(&sector, 0, 3).await);
-    let mixed = [one.1[0].clone(), one.1[1].clone(), other.1[2].clone()];
-    assert!(payer.append(&mixed).await.is_err());
-    let (winner, loser) = match tokio::join!(payer.append(&one.1), payer.append(&other.1)) {
-        (Ok(()), Err(_)) => (one, other),
-        (Err(_), Ok(())) => (other, one),
-        both => panic!("{both:?}"),
-    };
-    assert!(payer.has_certificate(sector.id, placed(&winner.1)).await);
-    assert!(!payer.has_certificate(sector.id, placed(&loser.1)).await);
-    // A batch that comes for a place after it is taken must not displace the saved one.
-    for signed in &winner.1 {
-        let call = MaskBatch {
-            sector: sector.id,
-            segment: 0,
-            first_page: 0,
-            pad: Some(signed.statement.pad),
-            bytes: loser.0.clone(),
-        };
-        let node = &sector.seats.iter().find(|it| it.node.key == signed.author).unwrap().node;
-        _ = payer.network.client().call(node, &call, PATIENCE).await.unwrap();
-    }
-    scene.keeps(&sector, placed(&winner.1), &winner.0).await;
-}
-
-#[tokio::test]
-async fn signatures_save_nothing_when_they_are_replayed_stolen_or_for_a_closed_sector() {
-    let scene = Scene::honest(small_profile().window_slots).await;
-    let (payer, thief) = (&scene.payer, Payer::new(&scene.rig).await);
-    let sector = scene.open().await;
-    let (bytes, signatures) = payer.mask(&sector, 0, 3).await;
-    assert!(thief.append(&signatures).await.is_err());
-    payer.append(&signatures).await.unwrap();
-    assert!(payer.append(&signatures).await.is_err());
-    assert!(payer.has_certificate(sector.id, placed(&signatures)).await);
-    assert!(payer.append(&signatures).await.is_err());
-
-    let (_, refused) = payer.mask(&sector, 1, 3).await;
-    payer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
-    assert!(!payer.has_certificate(sector.id, placed(&refused)).await);
-    assert!(payer.append(&refused).await.is_err());
-    scene.keeps(&sector, placed(&signatures), &bytes).await;
-    assert!(payer.append(&signatures).await.is_err());
-}
-
-#[tokio::test]
-async fn hoarded_signatures_hold_up_nobody_and_are_good_until_they_expire_and_no_longer() {
-    let scene = Scene::honest(small_profile().window_slots).await;
-    let (hoarder, other) = (&scene.payer, Payer::new(&scene.rig).await);
-    let (used_late, used_too_late) = tokio::join!(scene.open(), scene.open());
-    let (bytes, late) = hoarder.mask(&used_late, 0, 3).await;
-    let (_, too_late) = hoarder.mask(&used_too_late, 0, 3).await;
-
-    // As many batches as a node will take from it, and at least as many as there are pads.
-    let pads = scene.tails(0).await.pads.len();
-    for seat in &used_too_late.seats {
-        for _ in 0..2 * pads {
-            let call = MaskBatch {
-                sector: used_too_late.id,
-                segment: 0,
-                first_page: 0,
-                pad: None,
-                bytes: rig::random_bytes(proof::PAGE_BYTES),
-            };
-            _ = hoarder.network.client().call(&seat.node, &call, PATIENCE).await.unwrap();
-        }
-    }
-    let expiry = |all: &Signatures| all.iter().map(|it| it.statement.expires).min().unwrap();
-    let sector = other.open().await.unwrap();
-    let (_, honest) = other.mask(&sector, 0, 3).await;
-    assert!(scene.now().await.tick < expiry(&late), "the hoard held every pad until it expired");
-    other.append(&honest).await.unwrap();
-    assert!(other.fill(&other.open().await.unwrap(), 1).await);
-
-    // Its pads may have been lent meanwhile. If they are free again, the nodes must still have it.
-    let last_chance = Tick(expiry(&late).0 - 4);
-    wait_for("the last moment", async || scene.now().await.tick >= last_chance).await;
-    hoarder.append(&late).await.unwrap();
-    assert!(hoarder.has_certificate(used_late.id, placed(&late)).await);
-    wait_for("expiry", async || scene.now().await.tick > expiry(&too_late)).await;
-    assert!(hoarder.append(&too_late).await.is_err());
-    scene.keeps(&used_late, placed(&late), &bytes).await;
-}
-
-#[tokio::test]
 async fn pinning_a_pad_with_one_page_costs_no_less_than_filling_it() {
     let scene = Scene::honest(small_profile().window_slots).await;
     let payer = &scene.payer;
@@ -560,9 +441,7 @@ async fn a_node_that_keeps_only_hints_of_its_pad_fails_a_challenge_of_its_tail()
 async fn another_nodes_pad_is_never_lent_and_masks_nothing_that_is_saved() {
     let scene = Scene::with(Kind::PadSharer, small_profile().window_slots).await;
     let sector = scene.open().await;
-    let (_, signatures) = scene.payer.mask(&sector, 0, 3).await;
-    scene.payer.append(&signatures).await.expect("the pad that it names is its own");
-    assert!(!scene.payer.has_certificate(sector.id, placed(&signatures)).await);
+    assert!(scene.payer.save_batch(&sector, 0, 3).await.is_none());
 
     let (true_pads, staked) = (scene.tails(0).await.pads, scene.status(0).await.collateral);
     scene.turn(1, Kind::PadThief).await;
@@ -574,31 +453,6 @@ async fn another_nodes_pad_is_never_lent_and_masks_nothing_that_is_saved() {
     })
     .await;
     assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
-}
-
-/// The gateway has the keys of all three nodes, so only the ledger stands in its way.
-#[tokio::test]
-async fn an_append_that_alters_what_came_before_is_in_no_certificate() {
-    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
-    let (payer, sector) = (&scene.payer, scene.open().await);
-    payer.save_batch(&sector, 0, 3).await.unwrap();
-    let (bytes, saved) = payer.mask(&sector, 1, 3).await;
-    payer.append(&saved).await.unwrap();
-    assert!(payer.has_certificate(sector.id, placed(&saved)).await);
-    let before = payer.locate(sector.id).await.unwrap().data_root;
-
-    for (segment, first_page) in [(0, 0), (0, 3), (1, 0), (1, 2)] {
-        let other = rig::random_bytes(3 * proof::PAGE_BYTES);
-        let altered = PlacedBatch { segment, batch: proof::Batch::of(first_page, &other).unwrap() };
-        let signatures = saved.each_ref().map(|signed| {
-            let node = scene.rig.process(&signed.author);
-            scene.signed_by(&node, Masked { placed: altered, ..signed.statement })
-        });
-        assert_eq!(payer.append(&signatures).await, Err(Rejection::Misplaced));
-        assert!(!payer.has_certificate(sector.id, altered).await);
-    }
-    assert_eq!(payer.locate(sector.id).await.unwrap().data_root, before);
-    scene.keeps(&sector, placed(&saved), &bytes).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
-use protocol::calls::question::{Locate, SectorsOf};
+use protocol::calls::question::{LeaseOf, Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
 use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
@@ -346,7 +346,8 @@ async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt
     let network = client::Network::open(&config.network_file, &key).unwrap();
     let mut jobs = daemon::Jobs::new(&mut registry);
     let archive = archive::Archive::start(network, None, &mut registry, &mut jobs);
-    archive.open_sectors(|_| async { true });
+    let lease = rig.network().ask(&LeaseOf(key.public()), PATIENCE).await.unwrap();
+    archive.open_sectors(lease, |_| async { true });
     let label = &first.claim.entry.label;
     let save = async || {
         let mut writer = archive.writer(&label.tenant, bytes.len() as u64).ok()?;
@@ -393,7 +394,7 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
 #[tokio::test]
 async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     // The schema of b1aef5fb, whose last tables were made after the catalogue had rows.
-    let mut sql = "DELETE FROM copies; PRAGMA user_version = 24;".to_owned();
+    let mut sql = "DELETE FROM copies; DROP TABLE duplicates; PRAGMA user_version = 24;".to_owned();
     sql += "ALTER TABLE head RENAME doubted_below TO history;";
     // These name the newer columns. The migration makes them again.
     for table in ["head", "runs", "versions"] {

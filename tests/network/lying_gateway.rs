@@ -3,9 +3,11 @@
 use std::fs;
 
 use cheat::{Liar, Lie, Payer};
+use protocol::calls::lanes::LaneEnd;
 use protocol::{Action, Profile, Signed};
 use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile};
 
+use crate::cheating_lanes::is_locked;
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::damage::three_nodes;
 use crate::endings::wait_for_end_of_term;
@@ -89,25 +91,29 @@ async fn a_gateway_cannot_frame_a_node_with_another_batch_or_none() {
     rig.save("file", &random_bytes(1000)).await;
     let (framer, staked) = (Payer::new(&rig).await, rig.status().await.nodes);
 
-    // The victim signed for other bytes, or for none of those that the ledger is told of.
+    // The victim signed for other bytes than those that the verifiers are told of.
     let sector = framer.open().await.unwrap();
-    let (_, honest) = framer.mask(&sector, 0, 2).await;
-    let (_, other) = framer.mask(&sector, 0, 2).await;
-    let mut altered = other[0].clone();
-    altered.statement.placed = honest[0].statement.placed;
+    let terms = framer.open_lane(&sector, 0).await.unwrap();
+    let [batch, other] = [(); 2].map(|()| framer.sign(&terms, None, 2));
+    let send = async |seat, call| framer.send_to(&terms, seat, call).await.unwrap();
+    let (victims, second, third) = tokio::join!(send(0, &other), send(1, &batch), send(2, &batch));
+    let mut altered = victims.clone();
+    altered.statement.header = second.statement.header;
     let made_up =
-        Signed::new(honest[0].statement, &rig.network().genesis().key, framer.network.key());
-    let in_its_name = Signed { author: honest[0].author, ..made_up.clone() };
-    for victims in [other[0].clone(), altered, made_up, in_its_name] {
-        let signatures = [victims, honest[1].clone(), honest[2].clone()];
-        assert!(framer.append(&signatures).await.is_err());
+        Signed::new(altered.statement, &rig.network().genesis().key, framer.network.key());
+    let in_its_name = Signed { author: victims.author, ..made_up.clone() };
+    for victims in [victims, altered, made_up, in_its_name] {
+        assert!(
+            !is_locked(&framer, &terms, &batch, vec![victims, second.clone(), third.clone()]).await
+        );
     }
 
-    // The gateway gives up, before the ledger hears of a batch and just after.
+    // The gateway gives up, before a batch is locked and just after it has been sent.
     framer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
-    assert!(!framer.has_certificate(sector.id, honest[0].statement.placed).await);
+    assert_eq!(framer.close_lane(terms.id).await, LaneEnd::Kept(Vec::new()));
     let sector = framer.open().await.unwrap();
-    framer.append(&framer.mask(&sector, 0, 2).await.1).await.unwrap();
+    let terms = framer.open_lane(&sector, 0).await.unwrap();
+    framer.send(&terms, &framer.sign(&terms, None, 2)).await.unwrap();
     framer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
 
     rig.wait_for_windows(1).await;

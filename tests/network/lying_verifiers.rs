@@ -5,7 +5,8 @@ use std::time::Instant;
 use cheat::{Kind, Payer, Treachery, corrupt, turn};
 use protocol::calls::question::{Now, Time};
 use protocol::calls::report::Verdict;
-use protocol::{Profile, Window};
+use protocol::calls::tails::TailsOf;
+use protocol::{Committee, Profile, Stage, Window};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::cheating_nodes::{assert_only_these_were_ever_faulted, failures_of_others};
@@ -31,6 +32,15 @@ impl Conspiracy {
 
     async fn begin(rig: Rig, treachery: Treachery, kind: Kind) -> Self {
         let (friend, liar) = (rig.nodes().remove(0), rig.verifiers().remove(0));
+        // A receipt runs ahead of the ledger, from which the friend picks what to drop.
+        let asked = TailsOf { node: friend.id, known: None };
+        let is_listed = async || {
+            let tails = rig.network().ask_until(Committee::quorum, &asked, PATIENCE).await.unwrap();
+            tails.segments.iter().any(|it| it.stage != Stage::Unused)
+        };
+        if kind == Kind::ShortOfOne {
+            wait_for("the ledger to have the first file", is_listed).await;
+        }
         turn(&rig.nodes()[..1], kind).await;
         corrupt(&liar, treachery, &[friend.id]).await;
         wait_for("a lie", async || liar.metric("lies_total").await > 0.0).await;

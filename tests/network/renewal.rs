@@ -20,7 +20,7 @@ async fn hollow_copy(rig: &Rig, genuine: &Receipt, version: u64) -> Receipt {
     let mut jobs = daemon::Jobs::new(&mut registry);
     let network = Payer::new(rig).await.network;
     let archive = Archive::start(network, Default::default(), &mut registry, &mut jobs);
-    archive.open_sectors(|_| async { true });
+    archive.open_sectors(None, |_| async { true });
     wait_for("an open sector", async || archive.ready()).await;
 
     let entry = &genuine.claim.entry;

@@ -164,11 +164,11 @@ async fn a_forged_or_stale_mark_stops_no_verifier() {
             client.call(peer, &Now, PATIENCE).await.unwrap();
             codec::decode::<Signed<LogMark>>(cookies.received.get().unwrap()).unwrap()
         };
-        let LogMark { height, block, run } = stale.statement;
+        let LogMark { height, block, .. } = stale.statement;
         for (height, block) in
             [(height, [7; 32]), (height + 1, block), (u64::MAX, block), (0, block)]
         {
-            let statement = LogMark { height, block, run };
+            let statement = LogMark { height, block, ..stale.statement };
             show(&Signed { statement, ..stale.clone() }).await;
             show(&Signed::new(statement, &network.genesis().key, &SecretKey::generate())).await;
         }
@@ -201,11 +201,18 @@ async fn one_verifier_that_is_rolled_back_rejoins_the_others_even_with_no_node_i
 async fn a_write_is_witnessed_before_it_is_acknowledged() {
     let rig = three_nodes().start().await;
     let quorum = rig.network().genesis().committee.quorum();
+    let verifiers = rig.verifiers();
     for number in 0..50 {
-        let before = rig.verifiers()[0].metric("verifier_height").await as u64;
+        // A receipt needs no block, so it is the journals of lanes that a rollback would shorten.
+        let writes = r#"verifier_stage_seconds_count{stage="lane_sync"}"#;
+        let before = join_all(verifiers.iter().map(|it| it.metric(writes))).await;
         rig.save(&number.to_string(), &random_bytes(1000)).await;
-        let witnessed = marks_above(&rig, &rig.gateways()[0], before);
-        assert!(witnessed >= quorum, "no witness could show a rollback to block {before}");
+        let kept = LogWitness::open(&rig.gateways()[0].data_dir, &rig.network().genesis().key);
+        let is_witnessed = |(verifier, before): &(&Process, &f64)| {
+            kept.mark_of(verifier.id).is_some_and(|it| it.statement.writes as f64 > **before)
+        };
+        let witnessed = verifiers.iter().zip(&before).filter(is_witnessed).count();
+        assert!(witnessed >= quorum, "no witness could show a rollback to writes {before:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a node keeps although the ledger has released it.
 
 use cheat::{Kind, Payer, turn};
+use protocol::calls::lanes::LaneEnd;
 use protocol::calls::node::Read;
 use protocol::{PlacedBatch, Profile};
 use rig::{PATIENCE, Setup, small_profile, wait_for};
@@ -16,10 +17,12 @@ async fn a_refused_append_stays_readable_in_the_trash_through_a_kill_and_the_ope
     let mut refused = Vec::new();
     for _ in 0..2 {
         let sector = payer.open().await.unwrap();
-        let (bytes, signatures) = payer.mask(&sector, 0, 3).await;
-        payer.append(&signatures).await.unwrap();
-        let placed = signatures[0].statement.placed;
-        assert!(!payer.has_certificate(sector.id, placed).await);
+        let terms = payer.open_lane(&sector, 0).await.unwrap();
+        let call = payer.sign(&terms, None, 3);
+        payer.send(&terms, &call).await.unwrap();
+        assert!(!payer.has_receipt(&call).await);
+        assert_eq!(payer.close_lane(terms.id).await, LaneEnd::Kept(Vec::new()));
+        let (placed, bytes) = (terms.id.place(call.header.statement.batch), call.bytes);
         let seat = sector.seats.into_iter().find(|seat| seat.node.key == node.id).unwrap();
         refused.push((seat, placed, bytes));
     }

@@ -47,7 +47,7 @@ async fn main() -> Result<()> {
     let mut registry = Registry::default();
     let (mut jobs, network) = (daemon::Jobs::new(&mut registry), Network::new(genesis, &key));
     let archive = Archive::start(network, None, &mut registry, &mut jobs);
-    archive.open_sectors(|_| async { true });
+    archive.open_sectors(None, |_| async { true });
     while !archive.ready() {
         sleep(Duration::from_millis(100)).await;
     }

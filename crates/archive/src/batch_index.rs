@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 use proof::{Batch, DataRoot};
-use protocol::SectorId;
+use protocol::{LaneId, SectorId};
 use rusqlite::{Connection, OptionalExtension};
 use serde::de::DeserializeOwned;
 
-use super::RecoverError;
+use super::{Duplicate, RecoverError};
 
 /// The file is of no use after a crash, so nothing is journalled or synced.
 const SCHEMA: &str = "
@@ -19,6 +19,7 @@ const SCHEMA: &str = "
     PRAGMA cache_size = -16384;
     CREATE TABLE batches (hash BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
     CREATE TABLE listings (hash BLOB PRIMARY KEY, value BLOB NOT NULL);";
+const LOCATE: &str = "SELECT value FROM batches WHERE hash = ?1";
 
 /// A batch's sector, the index of its segment, and the batch.
 pub(crate) type Location = (SectorId, u32, Batch);
@@ -27,22 +28,35 @@ pub(crate) type Location = (SectorId, u32, Batch);
 pub(crate) struct BatchIndex(Arc<Mutex<Option<Connection>>>);
 
 impl BatchIndex {
-    pub(crate) async fn add(&self, locations: Vec<Location>) -> Result<(), RecoverError> {
+    /// Returns both places of each batch that is already known in another.
+    pub(crate) async fn add(
+        &self,
+        locations: Vec<Location>,
+    ) -> Result<Vec<Duplicate>, RecoverError> {
         self.with(move |db| {
             let transaction = db.transaction()?;
             let sql = "INSERT OR REPLACE INTO batches VALUES (?1, ?2)";
+            let mut duplicates = Vec::new();
             for location @ (_, _, batch) in &locations {
+                let known = value(&transaction, LOCATE, batch.hash)?;
+                if let Some(other) = known
+                    .and_then(|it| codec::decode(&it).ok())
+                    .filter(|it: &Location| it != location)
+                {
+                    let name = |(sector, segment, _)| (batch.hash, LaneId { sector, segment });
+                    duplicates.extend([other, *location].map(name));
+                }
                 transaction
                     .prepare_cached(sql)?
                     .execute((batch.hash.0, codec::encode(location)))?;
             }
-            transaction.commit()
+            transaction.commit().map(|()| duplicates)
         })
         .await
     }
 
     pub(crate) async fn locate(&self, hash: DataRoot) -> Result<Option<Location>, RecoverError> {
-        self.get("SELECT value FROM batches WHERE hash = ?1", hash).await
+        self.get(LOCATE, hash).await
     }
 
     /// Keeps the batches of a sealed segment, since listing them again would cost its node a decode.
@@ -65,9 +79,7 @@ impl BatchIndex {
         sql: &'static str,
         hash: DataRoot,
     ) -> Result<Option<T>, RecoverError> {
-        let read = move |db: &mut Connection| {
-            db.prepare_cached(sql)?.query_row((hash.0,), |row| row.get::<_, Vec<u8>>(0)).optional()
-        };
+        let read = move |db: &mut Connection| value(db, sql, hash);
         let decoded = self.with(read).await?.map(|bytes| codec::decode(&bytes)).transpose();
         decoded.map_err(|error| RecoverError::Scratch(error.to_string()))
     }
@@ -88,6 +100,10 @@ impl BatchIndex {
         };
         daemon::blocking(work).await.map_err(|error| RecoverError::Scratch(error.to_string()))
     }
+}
+
+fn value(db: &Connection, sql: &str, hash: DataRoot) -> rusqlite::Result<Option<Vec<u8>>> {
+    db.prepare_cached(sql)?.query_row((hash.0,), |row| row.get(0)).optional()
 }
 
 #[cfg(test)]

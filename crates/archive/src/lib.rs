@@ -5,7 +5,7 @@
 //! writer  ->  planner  ->  driver  ->  save
 //! cuts a      decides      packs,      waits for every batch,
 //! file into   each batch   sends and   and makes the receipt
-//! pieces      and place    appends it
+//! pieces      and place    certifies it
 //! ```
 //!
 //! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
@@ -13,9 +13,9 @@
 mod batch;
 mod batch_index;
 mod budget;
-mod contents;
 mod directory;
 mod driver;
+mod duplicates;
 mod metrics;
 pub mod planner;
 mod recover;
@@ -30,12 +30,13 @@ use client::{Network, Reader};
 use daemon::Jobs;
 use futures::FutureExt;
 use prometheus_client::registry::Registry;
-use protocol::{Credits, SectorId};
+use protocol::{Credits, LeaseId, SectorId};
 
 use self::batch::Keys;
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
+pub use self::duplicates::Duplicate;
 use self::metrics::Metrics;
 pub use self::recover::{Floors, RecoverError, Recovery};
 use self::sealed::SealWaits;
@@ -121,12 +122,14 @@ impl Archive {
         }))
     }
 
-    /// Begins to keep sectors open. Each is used only if `claim` agrees, once it has been opened.
+    /// Begins to keep sectors and lanes open, under the key's lease if it has one. A sector is used
+    /// only if `claim` agrees, once it has been opened.
     pub fn open_sectors<F: Future<Output = bool> + Send + 'static>(
         &self,
+        lease: Option<LeaseId>,
         claim: impl Fn(SectorId) -> F + Send + Sync + 'static,
     ) {
-        self.0.driver.open_sectors(Arc::new(move |id| claim(id).boxed()));
+        self.0.driver.open_sectors(lease, Arc::new(move |id| claim(id).boxed()));
     }
 
     /// Reads the files that were saved.

@@ -14,7 +14,7 @@ type StageSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() ->
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct StageTimes(pub(crate) [(&'static str, Instant); 6]);
+pub(crate) struct StageTimes(pub(crate) [(&'static str, Instant); 5]);
 
 pub(crate) struct Metrics {
     stage_seconds: StageSeconds,
@@ -23,6 +23,7 @@ pub(crate) struct Metrics {
     pub(crate) saved_batches: Counter,
     pub(crate) saved_bytes: Counter,
     pub(crate) moved_batches: Counter,
+    pub(crate) relayed_batches: Counter,
     pub(crate) refused_batches: Counter,
     pub(crate) padding_bytes: Counter,
     pub(crate) open_sectors: Gauge,
@@ -49,7 +50,8 @@ impl Metrics {
             receipt_seconds: seconds(), "From a file's last byte to its receipt";
             saved_batches: Counter::default(), "Batches saved";
             saved_bytes: Counter::default(), "Bytes of the batches saved";
-            moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
+            moved_batches: Counter::default(), "Batches sent again, or hedged, to another lane";
+            relayed_batches: Counter::default(), "Batches so late that their messages were relayed";
             refused_batches: Counter::default(), "Batches given up on";
             padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
             open_sectors: Gauge::default(), "Sectors that are open for batches";

@@ -9,15 +9,13 @@ use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use proof::{Batch, BatchPath, DataRoot, Layout, SectorRoot};
+use proof::{Batch, BatchPath, DataRoot, Layout};
 use protocol::calls::tails::SealSoon;
 use protocol::{
-    Action, Certified, Contents, Form, Link, Place, PlacedBatch, Profile, Receipt, Saved, SectorId,
+    Action, Certified, Contents, Form, LaneId, Link, Place, Profile, Receipt, Saved, SectorId,
 };
 use tokio::time::sleep;
 
-use super::batch::SavedBatch;
-use super::contents::SectorContents;
 use super::{Archive, RecoverError};
 
 const SECTORS_AT_ONCE: usize = 32;
@@ -84,28 +82,21 @@ impl SealedPrefix {
     }
 }
 
-/// Whether a batch was saved, in a segment that is sealed and whose batches the ledger has therefore
-/// forgotten. `before` is what its sector held when it was appended.
+/// Finds a batch in a segment that is sealed, and whose batches the ledger has therefore forgotten.
+/// The segment's root shows how many it kept of those that were `sent` to its lane.
 pub(crate) async fn find_sealed(
     network: &Network,
-    layout: &Layout,
-    sector: SectorId,
-    before: &SectorContents,
-    placed: PlacedBatch,
-) -> Result<Option<SavedBatch>, RecoverError> {
-    let certificate = certify(network, sector, placed.segment + 1).await?;
-    let is_certified =
-        |roots: &[DataRoot]| certificate.statement.data_root() == Some(SectorRoot::of(roots));
-    let mut after = before.clone();
-    after.push(layout, placed);
-    let roots = after.roots(layout);
-    if !is_certified(&roots) {
-        let is_absent = is_certified(&before.roots(layout));
-        return if is_absent { Ok(None) } else { Err(RecoverError::Malformed(sector)) };
-    }
-    let prefix = SealedPrefix { certificate, roots };
-    let Placement { certificate, mut places } = prefix.place(placed.segment, after.last_batches());
-    Ok(places.remove(&placed.batch).map(|place| SavedBatch { place, certificate, stages: None }))
+    reader: &Reader,
+    lane: LaneId,
+    sent: &[Batch],
+    batch: Batch,
+) -> Option<(Place, Arc<Certified<Saved>>)> {
+    let prefix = SealedPrefix::fetch(network, reader, lane.sector, lane.segment + 1).await.ok()?;
+    let layout = Layout::new(network.genesis().profile.segment_bytes()).ok()?;
+    let is_kept = |kept: &&[Batch]| layout.data_root(kept) == prefix.roots[lane.segment as usize];
+    let kept = (1..=sent.len()).rev().map(|count| &sent[..count]).find(is_kept)?;
+    let Placement { certificate, mut places } = prefix.place(lane.segment, kept);
+    Some((places.remove(&batch)?, certificate))
 }
 
 /// A certificate for at least so many sealed segments.
@@ -214,12 +205,16 @@ impl Archive {
 
     /// Completes the last of a sector's first `count` segments, and tells the nodes not to wait for
     /// more work before they seal. If either is lost, the seal only comes later.
-    async fn hurry_seal(&self, sector: SectorId, count: u32) -> Result<(), RecoverError> {
+    pub(crate) async fn hurry_seal(
+        &self,
+        sector: SectorId,
+        count: u32,
+    ) -> Result<(), RecoverError> {
         let (network, segment) = (&self.0.network, count - 1);
         let info = self.0.reader.locate(sector).await?;
-        if info.open && info.segments <= count {
-            self.0.driver.stop_filling(sector, segment);
-            match network.submit(Action::CompleteSegment { sector, segment }).await {
+        let lane = LaneId { sector, segment };
+        if info.open && info.segments <= count && !self.0.driver.close_lane(lane) {
+            match network.submit(Action::Freeze(lane)).await {
                 Ok(_) | Err(SubmitError::Rejected(_)) => {}
                 Err(error) => tracing::warn!(%sector, segment, %error, "cannot complete a segment"),
             }

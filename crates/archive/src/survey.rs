@@ -13,12 +13,14 @@ use protocol::calls::question::{Locate, SectorsOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
+use tokio::time::sleep;
 
-use super::batch_index::BatchIndex;
+use super::batch_index::{BatchIndex, Location};
 use super::sealed::SealedPrefix;
-use super::{Archive, Floors, RecoverError};
+use super::{Archive, Duplicate, Floors, RecoverError};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
+const SEAL_WAIT_DEADLINES: u32 = 10;
 const SECTORS_AT_ONCE: usize = 32;
 /// Listing the batches of an old segment costs its node a decode.
 const LISTINGS_AT_ONCE: usize = 16;
@@ -35,6 +37,8 @@ pub(crate) struct Survey {
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
     /// batch filled it, since such a batch has the segment's root as its hash.
     index: BatchIndex,
+    /// The batches that have been seen in two places, until the caller takes them.
+    pub(crate) duplicates: Mutex<Vec<Duplicate>>,
     /// The searches for full and for other batches. The first need not list sealed segments.
     rest: [tokio::sync::Mutex<Rest>; 2],
 }
@@ -112,6 +116,7 @@ impl Survey {
             lost,
             looks: Mutex::default(),
             index: BatchIndex::default(),
+            duplicates: Mutex::default(),
             rest: Default::default(),
         }
     }
@@ -142,6 +147,12 @@ impl Survey {
             sectors.truncate(first);
             *failure = failed.or(failure.take());
         }
+    }
+
+    async fn learn(&self, locations: Vec<Location>) -> Result<(), RecoverError> {
+        let duplicates = self.index.add(locations).await?;
+        lock(&self.duplicates).extend(duplicates);
+        Ok(())
     }
 
     async fn known(&self, hash: &DataRoot) -> Result<Option<FoundBatch>, RecoverError> {
@@ -197,7 +208,7 @@ impl Survey {
             let batch = Batch::full(self.archive.segment_bytes(), segment.sealed_root()?);
             Some((id, segment.index, batch))
         };
-        self.index.add(Found::all_in(&listing).filter_map(whole).collect()).await?;
+        self.learn(Found::all_in(&listing).filter_map(whole).collect()).await?;
         Ok(Some(listing))
     }
 
@@ -226,7 +237,7 @@ impl Survey {
             }
             let batches = self.list_batches(segment).await?;
             let (id, index) = segment.position();
-            self.index.add(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
+            self.learn(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
             if let Some(root) = root {
                 self.index.keep_listing(root, &batches).await?;
             }
@@ -248,7 +259,7 @@ impl Survey {
         let (id, index) = segment.position();
         let fetch = || async {
             let certified = self.archive.0.reader.certified_batches(id, index).await?;
-            self.index.add(certified.keys().map(|&batch| (id, index, batch)).collect()).await?;
+            self.learn(certified.keys().map(|&batch| (id, index, batch)).collect()).await?;
             Ok::<_, RecoverError>(certified)
         };
         let certified = segment.sector.stranded[index as usize].get_or_try_init(fetch).await?;
@@ -281,7 +292,8 @@ impl Survey {
         self.archive.sealed_prefix(found.sector.id, found.index + 1).await
     }
 
-    /// Places a batch under a sealed certificate if there was one, and never waits for a seal.
+    /// Places a batch under a sealed certificate if there was one. It waits for a seal only if the
+    /// lane kept the batch without a receipt.
     pub(crate) async fn certify(&self, found: &FoundBatch) -> Result<Certification, RecoverError> {
         let FoundBatch { segment, batch } = found;
         let sector = segment.sector.id;
@@ -293,7 +305,11 @@ impl Survey {
         let prefix = match segment.sealed_prefix() {
             Some(prefix) => prefix.clone(),
             None => {
-                match self.archive.0.network.certify_batch(sector, placed).await {
+                let certified = tokio::select! {
+                    certified = self.archive.0.network.certify_batch(sector, placed) => certified,
+                    error = self.hurry_uncertified(sector, placed.segment) => return Err(error),
+                };
+                match certified {
                     Ok(certificate) => {
                         return Ok((Place::of_batch(sector, placed), Arc::new(certificate)));
                     }
@@ -307,6 +323,18 @@ impl Survey {
         let placement = self.archive.placement(&prefix, segment.index, *batch, batches).await?;
         let place = placement.places.get(batch).ok_or(RecoverError::Malformed(sector))?;
         Ok((place.clone(), placement.certificate.clone()))
+    }
+
+    /// Asks for the seal of a segment whose batch is slow to be certified, and then gives up on it for
+    /// now, since a node that is down would hold up every other sector.
+    async fn hurry_uncertified(&self, sector: SectorId, segment: u32) -> RecoverError {
+        let deadline = self.archive.0.network.genesis().profile.deadline();
+        sleep(deadline).await;
+        if let Err(error) = self.archive.hurry_seal(sector, segment + 1).await {
+            return error;
+        }
+        sleep(deadline * SEAL_WAIT_DEADLINES).await;
+        RecoverError::Uncertified(sector)
     }
 
     async fn list_from(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::Result;
 use super::marks::partly_restored;
-use super::schema::{SCHEMA, tables, too_old};
+use super::schema::{tables, tables_of, too_old};
 use super::sql::{Db, exists, first};
 
 /// A count is not `is_known` if b1aef5fb found the table with rows, and never finished counting them.
@@ -42,9 +42,12 @@ const EVENTS: [(&str, &str); 3] = [
 /// Slower than any disk, so that only a lost connection makes a count time out.
 const LEAST_BYTES_PER_S: u64 = 1 << 20;
 
-/// Counts the rows of each table of a new catalogue from now on.
-pub(crate) fn begin(db: Db, schema: &str) -> Result<()> {
-    db.batch(COUNTERS)?;
+pub(crate) fn begin(db: Db) -> Result<()> {
+    db.batch(COUNTERS)
+}
+
+/// Counts from now on the rows of each table that these statements have made.
+pub(crate) fn add_tables(db: Db, schema: &str) -> Result<()> {
     for (table, _) in tables(schema) {
         db.batch(&format!("INSERT INTO row_counts SELECT '{table}', count(*), true FROM {table}"))?;
         for (event, rows) in EVENTS {
@@ -72,7 +75,7 @@ pub(crate) fn check(db: Db, allow: impl Fn(Duration)) -> Result<()> {
         return Ok(());
     }
     tracing::info!("counting the rows of the catalogue, which is new or restored");
-    for (table, _) in tables(SCHEMA) {
+    for (table, _) in tables_of(db.schema_version()?) {
         match uncounted_rows(db, table, &allow)? {
             Some((0, _)) => {}
             Some((_, false)) => return Err(too_old()),

@@ -17,6 +17,7 @@ mod counts;
 mod database;
 mod doubts;
 mod dues;
+mod duplicates;
 #[cfg(any(test, feature = "laboratory"))]
 pub mod fixtures;
 mod gaps;

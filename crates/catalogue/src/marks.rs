@@ -4,7 +4,7 @@
 //! vouch for entries that are not there. So triggers keep a mark for each table that has rows, which
 //! is dumped along with them. A mark names one of those rows, and so needs no search until that goes.
 
-use super::schema::{SCHEMA, tables};
+use super::schema::{tables, tables_of};
 use super::sql::{Db, exists};
 use super::{CatalogueError, Result};
 
@@ -16,9 +16,12 @@ const LACKS_KEY_OR_TRIGGER: &str = "SELECT 1
 const LACKS_FOREIGN_KEYS: &str = "SELECT 1 FROM pg_constraint
     WHERE contype = 'f' AND conrelid IN ('parts'::regclass, 'sectors'::regclass) HAVING count(*) < 2";
 
-/// Marks each table of a new catalogue from now on.
-pub(crate) fn begin(db: Db, schema: &str) -> Result<()> {
-    db.batch("CREATE TABLE marks (name TEXT PRIMARY KEY, place TID NOT NULL)")?;
+pub(crate) fn begin(db: Db) -> Result<()> {
+    db.batch("CREATE TABLE marks (name TEXT PRIMARY KEY, place TID NOT NULL)")
+}
+
+/// Marks from now on each table that these statements have made.
+pub(crate) fn add_tables(db: Db, schema: &str) -> Result<()> {
     tables(schema).try_for_each(|(table, first_column)| db.batch(&marking(table, first_column)))
 }
 
@@ -26,7 +29,7 @@ pub(crate) fn begin(db: Db, schema: &str) -> Result<()> {
 pub(crate) fn check(db: Db) -> Result<()> {
     // The head always has its row, so this shows that the marks themselves were restored.
     refuse_if(db, "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM marks WHERE name = 'head')")?;
-    for (table, _) in tables(SCHEMA) {
+    for (table, _) in tables_of(db.schema_version()?) {
         if exists(db, LACKS_KEY_OR_TRIGGER, (table,))? {
             return Err(partly_restored());
         }

@@ -114,9 +114,9 @@ impl Postgres {
 
     pub(crate) fn create(&self, schema: &str, version: i64) -> Result<()> {
         self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
-        self.change_schema(schema, version)?;
-        marks::begin(self, schema)?;
-        counts::begin(self, schema)
+        marks::begin(self)?;
+        counts::begin(self)?;
+        self.change_schema(schema, version)
     }
 
     /// The checks that read no table through.
@@ -218,6 +218,8 @@ impl Connection for Postgres {
         let changed = self.batch(&SCHEMA_WORDS.iter().fold(statements.into(), translate));
         self.timeout.set(usual);
         changed?;
+        marks::add_tables(self, statements)?;
+        counts::add_tables(self, statements)?;
         let sql = "INSERT INTO migrations SELECT generate_series(0, ?1 - 1) ON CONFLICT DO NOTHING";
         run(self, sql, (version,))
     }

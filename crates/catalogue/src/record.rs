@@ -108,6 +108,15 @@ impl Groupable for Recording {
     }
 }
 
+pub(crate) fn note_copies(db: Db, version: Serial, known: &Claim, receipt: &Receipt) -> Result<()> {
+    add_certificates(db, receipt)?;
+    [known, &receipt.claim].into_iter().try_for_each(|copy| {
+        let sectors = blake3::hash(&codec::encode(&versions::sectors(copy)));
+        let row = (version.0, copy.record.place.sector.0, sectors.as_slice(), encoded(copy));
+        run(db, "INSERT INTO copies VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING", row)
+    })
+}
+
 /// An entry can be on the network twice. The copy that lasts longer is the one that has been
 /// renewed, or else was saved later, so it is the one that the lab's receipt names.
 fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
@@ -120,12 +129,7 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
         return Ok(());
     }
     if matches!(kind, Kind::File(_) | Kind::Part(_)) {
-        add_certificates(db, receipt)?;
-        for copy in [&known, &receipt.claim] {
-            let sectors = blake3::hash(&codec::encode(&versions::sectors(copy)));
-            let row = (version.0, copy.record.place.sector.0, sectors.as_slice(), encoded(copy));
-            run(db, "INSERT INTO copies VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING", row)?;
-        }
+        note_copies(db, version, &known, receipt)?;
     }
     let term = Term { version, ends: receipt.ends() };
     let sql = "UPDATE versions SET ends = ?4

@@ -67,6 +67,12 @@ fn migrate(db: Db, now: Tick) -> Result<()> {
     super::versions::fill_checksum_column(db)
 }
 
+/// Those [`tables`] of today's schema that a catalogue of this version has.
+pub(crate) fn tables_of(version: i64) -> impl Iterator<Item = (&'static str, &'static str)> {
+    tables(SCHEMA)
+        .filter(move |table| version == VERSION || tables(UPGRADE).all(|new| new != *table))
+}
+
 /// Fails unless this release can open a schema of this version.
 pub(crate) fn check_version(version: i64) -> Result<()> {
     match version {

@@ -131,6 +131,16 @@ CREATE TABLE copies (
     PRIMARY KEY (version, sector, sectors)
 ) STRICT;
 
+-- Each lane that a batch was sent to, if there was more than one: see duplicates.rs.
+CREATE TABLE duplicates (
+    hash BLOB NOT NULL,
+    sector INTEGER NOT NULL,
+    segment INTEGER NOT NULL,
+    ends INTEGER NOT NULL,
+    PRIMARY KEY (hash, sector, segment)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX duplicates_by_sector ON duplicates (sector, ends);
+
 -- Each certificate once, however many files rest on it.
 CREATE TABLE certificates (
     sector INTEGER NOT NULL,

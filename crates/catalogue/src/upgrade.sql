@@ -14,6 +14,15 @@ ALTER TABLE head ADD COLUMN unheeded INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN outwaited INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE runs ADD COLUMN commits INTEGER NOT NULL DEFAULT 0;
 
+CREATE TABLE duplicates (
+    hash BLOB NOT NULL,
+    sector INTEGER NOT NULL,
+    segment INTEGER NOT NULL,
+    ends INTEGER NOT NULL,
+    PRIMARY KEY (hash, sector, segment)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX duplicates_by_sector ON duplicates (sector, ends);
+
 DROP TABLE lost_entries;
 DROP TABLE undone_entries;
 DROP TABLE refusals;

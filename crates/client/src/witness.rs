@@ -179,7 +179,11 @@ mod tests {
 
     fn mark(verifier: u8, run: u64, height: u64) -> Mark {
         let key = SecretKey::from_seed([verifier; 32]);
-        Signed::new(LogMark { height, block: [255; 32], run }, &NETWORK, &key)
+        Signed::new(
+            LogMark { height, block: [255; 32], run, journal: run, writes: height },
+            &NETWORK,
+            &key,
+        )
     }
 
     #[test]

@@ -56,8 +56,13 @@ impl Anchor {
         self.membership.era.output.0.public()
     }
 
-    /// Moves past the next block, and says whether it was the last of its era.
-    pub(crate) fn advance(&mut self, block: &Digested<Proposal>) -> Result<bool, Error> {
+    /// Moves past the next block. If `is_held`, a dealer's log that would end the era is ignored,
+    /// and its dealer proposes it again.
+    pub(crate) fn advance(
+        &mut self,
+        block: &Digested<Proposal>,
+        is_held: bool,
+    ) -> Result<Handover, Error> {
         let proposal = block.inner();
         if proposal.parent.0 != self.digest {
             return Err(Error::Diverged);
@@ -66,13 +71,26 @@ impl Anchor {
         if self.membership.change.is_some()
             && let Ok(Wire(log)) = codec::decode(&proposal.dealer_log)
         {
-            Arc::make_mut(&mut self.membership).record(log, self.height);
+            let mut next = Membership::clone(&self.membership);
+            next.record(log, self.height);
+            if is_held && next.change.is_none() {
+                return Ok(Handover::Held);
+            }
+            self.membership = next.into();
         }
         let era = &self.membership.era;
-        let handover = era.base == self.height;
-        if handover {
-            (self.digest, self.view) = (era.root_digest().0, 0);
+        if era.base != self.height {
+            return Ok(Handover::None);
         }
-        Ok(handover)
+        (self.digest, self.view) = (era.root_digest().0, 0);
+        Ok(Handover::Done)
     }
+}
+
+/// What a block does to its era.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Handover {
+    None,
+    Held,
+    Done,
 }

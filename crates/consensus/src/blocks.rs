@@ -9,6 +9,7 @@ use protocol::PublicKey;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::anchor::Handover;
 use crate::backlog::Backlog;
 use crate::chain::Reader;
 use crate::membership::Membership;
@@ -33,6 +34,8 @@ pub struct Block {
     /// This is its committee's last block. [`Blocks::anchor`] and [`Blocks::share`] are now the
     /// next committee's, and the old share has been erased.
     pub handover: bool,
+    /// It would have been the last, but for [`Blocks::hold_handover`].
+    pub is_handover_due: bool,
 }
 
 /// Every finalized block, in order. Blocks wait on disk until they are taken, however slowly, but
@@ -50,6 +53,7 @@ pub struct Blocks {
     pub(crate) reading: Option<JoinHandle<Result<Digested<Proposal>, Error>>>,
     pub(crate) membership: watch::Sender<Arc<Membership>>,
     pub(crate) runtimes: [Runtime; 2],
+    pub(crate) is_handover_held: bool,
 }
 
 impl Blocks {
@@ -62,8 +66,8 @@ impl Blocks {
         self.reading = None;
         let block = read.map_err(|_| Error::Stopped)??;
         let mut anchor = self.anchor.clone();
-        let handover = anchor.advance(&block)?;
-        if handover {
+        let handover = anchor.advance(&block, self.is_handover_held)?;
+        if handover == Handover::Done {
             self.share = reshare::take_up_share(&self.secrets, &self.signer, &anchor.membership)?;
         }
         self.anchor = anchor;
@@ -76,7 +80,8 @@ impl Blocks {
             digest: block.digest().0,
             transactions,
             attestation: block.inner().attested(),
-            handover,
+            handover: handover == Handover::Done,
+            is_handover_due: handover == Handover::Held,
         })
     }
 
@@ -109,6 +114,12 @@ impl Blocks {
         Arc::make_mut(&mut self.anchor.membership).name(&next)?;
         self.publish_membership();
         Ok(())
+    }
+
+    /// Keeps the following blocks from handing over, or lets them. Every verifier must say the same
+    /// before each block, from its state after the one before.
+    pub fn hold_handover(&mut self, is_held: bool) {
+        self.is_handover_held = is_held;
     }
 
     /// Gives up any change that is under way. It is to be called as [`Self::change_committee`] is.

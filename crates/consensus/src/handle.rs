@@ -97,6 +97,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
             reading: None,
             membership,
             runtimes,
+            is_handover_held: false,
         },
     ))
 }

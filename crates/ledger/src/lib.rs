@@ -4,7 +4,7 @@
 //! same verdicts and receipts. The ledger knows sectors, never files.
 //!
 //! - `state` holds the records, in tables of copy-on-write pages.
-//! - `rules` changes them. Start at `rules/batch.rs` for an upload, `rules/sealing.rs` for its
+//! - `rules` changes them. Start at `rules/lane.rs` for an upload, `rules/sealing.rs` for its
 //!   seal, `rules/slot.rs` for a slot, and `rules/repair.rs` for a repair.
 //! - `answers` reads them, for clients and for the verifier's own work.
 //! - `upgrade` runs the previous release's ledger to an agreed block, and migrates it.
@@ -22,4 +22,4 @@ pub use answers::{Answers, Summons};
 pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;
 pub use rules::{Applied, Genuine, Precheck};
-pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
+pub use state::{Inspection, Lane, Ledger, PageId, Requester, RestoreError, Round, Subject};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use net::{Client, Limits, Router};
-use protocol::{Call, Lane, Peer, SecretKey};
+use protocol::{Call, Peer, SecretKey, TrafficClass};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::TcpListener;
 use tokio::time::sleep;
@@ -23,7 +23,7 @@ struct Prove;
 
 impl Call for Prove {
     const NAME: &'static str = "prove";
-    const LANE: Lane = Lane::Proof;
+    const CLASS: TrafficClass = TrafficClass::Proof;
     const MAX_REPLY_BYTES: usize = 2 * PROOF_BYTES;
     type Reply = Bytes;
 }
@@ -34,7 +34,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let nodes = try_join_all((0..NODES).map(|_| start_node())).await?;
     let client = Client::new(&SecretKey::generate());
 
-    let warm = nodes.iter().map(|node| client.warm(node, Lane::Proof, DEADLINE));
+    let warm = nodes.iter().map(|node| client.warm(node, TrafficClass::Proof, DEADLINE));
     measure("connect", try_join_all(warm)).await?;
     for _ in 0..5 {
         let proofs = nodes.iter().map(|node| client.call_stamped(node, &Prove, DEADLINE));

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
-use protocol::{Lane, PublicKey};
+use protocol::{PublicKey, TrafficClass};
 use tokio_util::sync::CancellationToken;
 
 /// Whatever one key has waiting among the proofs, others' proofs may have to wait behind.
@@ -25,8 +25,8 @@ pub(crate) struct Budget {
 /// Lanes are counted apart, so that a caller's segments never leave its proofs without room.
 #[derive(Default)]
 struct Held {
-    by_caller: HashMap<(PublicKey, Lane), usize>,
-    by_strangers: HashMap<Lane, Commons>,
+    by_caller: HashMap<(PublicKey, TrafficClass), usize>,
+    by_strangers: HashMap<TrafficClass, Commons>,
 }
 
 /// What all strangers hold on one lane.
@@ -47,7 +47,7 @@ struct Source {
 pub(crate) struct Charge {
     budget: Arc<Budget>,
     id: u64,
-    caller: (PublicKey, Lane),
+    caller: (PublicKey, TrafficClass),
     stranger: Option<Stranger>,
     bytes: usize,
 }
@@ -69,7 +69,7 @@ impl Budget {
     /// A charge of nothing yet.
     pub(crate) fn open(
         self: &Arc<Self>,
-        caller: (PublicKey, Lane),
+        caller: (PublicKey, TrafficClass),
         stranger: Option<Stranger>,
     ) -> Charge {
         let id = self.charges.fetch_add(1, Ordering::Relaxed);
@@ -123,8 +123,10 @@ impl Charge {
     pub(crate) fn grow(&mut self, bytes: usize) -> bool {
         let mut held = lock(&self.budget.held);
         let most_bytes = match self.caller.1 {
-            Lane::Proof => self.budget.caller_bytes.min(PROOF_CALLER_BYTES),
-            Lane::Control | Lane::Bulk | Lane::Lease => self.budget.caller_bytes,
+            TrafficClass::Proof => self.budget.caller_bytes.min(PROOF_CALLER_BYTES),
+            TrafficClass::Control | TrafficClass::Bulk | TrafficClass::Lease => {
+                self.budget.caller_bytes
+            }
         };
         if held.by_caller.get(&self.caller).unwrap_or(&0) + bytes > most_bytes {
             return false;

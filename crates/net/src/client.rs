@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
-use protocol::{Call, Lane, Peer, SecretKey};
+use protocol::{Call, Peer, SecretKey, TrafficClass};
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,7 +20,7 @@ use crate::{Cookies, Error, Refusal, Transport, cookie};
 /// Calls peers under one key. Clones share their connections.
 ///
 /// A connection is driven by the runtime that first asked for it, so a role that keeps a runtime
-/// for proofs makes its [`Lane::Proof`] calls from there.
+/// for proofs makes its [`TrafficClass::Proof`] calls from there.
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
@@ -123,7 +123,7 @@ impl Client {
         patience: Patience,
         progress: &Progress,
     ) -> Result<C::Reply, Error> {
-        self.warm(peer, C::LANE, patience.silence).await?;
+        self.warm(peer, C::CLASS, patience.silence).await?;
         let watched = Self { progress: Some(progress.clone()), ..self.clone() };
         let moved_bytes = || progress.sent_bytes() + progress.received_bytes();
         tokio::select! {
@@ -142,7 +142,7 @@ impl Client {
         silence: Duration,
         progress: &Progress,
     ) -> Result<C::Reply, Error> {
-        self.warm(peer, C::LANE, silence).await?;
+        self.warm(peer, C::CLASS, silence).await?;
         let watched = Self { progress: Some(progress.clone()), ..self.clone() };
         tokio::select! {
             biased;
@@ -166,14 +166,24 @@ impl Client {
     }
 
     /// Connects ahead of need, or keeps a connection from being closed as idle.
-    pub async fn warm(&self, peer: &Peer, lane: Lane, timeout: Duration) -> Result<(), Error> {
+    pub async fn warm(
+        &self,
+        peer: &Peer,
+        lane: TrafficClass,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         if self.transport.is_some() {
             return Ok(());
         }
         self.connection(peer, lane, timeout).await.map(drop)
     }
 
-    async fn connection(&self, peer: &Peer, lane: Lane, wait: Duration) -> Result<Sender, Error> {
+    async fn connection(
+        &self,
+        peer: &Peer,
+        lane: TrafficClass,
+        wait: Duration,
+    ) -> Result<Sender, Error> {
         time::timeout(wait, self.pool.get(peer, lane)).await.map_err(unreachable)?
     }
 
@@ -198,7 +208,7 @@ impl Client {
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
             let Sender { mut requests, inflow } =
-                self.connection(peer, C::LANE, time_left()).await?;
+                self.connection(peer, C::CLASS, time_left()).await?;
             if let Some(progress) = &self.progress {
                 progress.note_connection(inflow.clone());
             }

@@ -7,10 +7,10 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
-use protocol::{Lane, Peer};
+use protocol::{Peer, TrafficClass};
 use tokio::sync::oneshot;
 
-pub(crate) type Link = (Peer, Lane);
+pub(crate) type Link = (Peer, TrafficClass);
 
 /// The look-ups under way, of which a link has at most one.
 #[derive(Clone, Default)]

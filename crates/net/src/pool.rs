@@ -10,7 +10,7 @@ use std::time::Duration;
 use daemon::lock;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use protocol::{Lane, Peer, SecretKey};
+use protocol::{Peer, SecretKey, TrafficClass};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -71,7 +71,7 @@ impl Pool {
     }
 
     /// The connection to a peer, dialling it if there is none alive.
-    pub(crate) async fn get(&self, peer: &Peer, lane: Lane) -> Result<Sender, Error> {
+    pub(crate) async fn get(&self, peer: &Peer, lane: TrafficClass) -> Result<Sender, Error> {
         let mut dialled = self.join_or_dial((peer.clone(), lane));
         let outcome = dialled.wait_for(Option::is_some).await.ok().and_then(|d| d.clone());
         outcome.unwrap_or_else(|| Err(unreachable("the dial was abandoned")))
@@ -141,27 +141,29 @@ async fn dial(
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(ping_timeout(*lane))
         // Only a proof cannot afford to learn at its deadline that the connection is dead.
-        .keep_alive_while_idle(*lane == Lane::Proof)
+        .keep_alive_while_idle(*lane == TrafficClass::Proof)
         .handshake(TokioIo::new(stream))
         .await
         .map_err(unreachable)?;
     Ok((Sender { requests, inflow }, connection))
 }
 
-fn idle_timeout(lane: Lane) -> Duration {
+fn idle_timeout(lane: TrafficClass) -> Duration {
     match lane {
-        Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(90),
+        TrafficClass::Proof | TrafficClass::Control | TrafficClass::Lease => {
+            Duration::from_secs(90)
+        }
         // A gateway may read from a node only now and then, and a dial adds two round trips.
-        Lane::Bulk => Duration::from_secs(900),
+        TrafficClass::Bulk => Duration::from_secs(900),
     }
 }
 
-fn ping_timeout(lane: Lane) -> Duration {
+fn ping_timeout(lane: TrafficClass) -> Duration {
     match lane {
         // No shorter than a proof's deadline, or a ping would fail a node that was still in time.
-        Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(5),
+        TrafficClass::Proof | TrafficClass::Control | TrafficClass::Lease => Duration::from_secs(5),
         // Here the answer waits behind the bytes that are on their way, so the socket ends the
         // connection instead, once no byte at all arrives.
-        Lane::Bulk => Duration::from_secs(600),
+        TrafficClass::Bulk => Duration::from_secs(600),
     }
 }

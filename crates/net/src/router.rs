@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use codec::Malformed;
 use futures::future::{BoxFuture, FutureExt};
-use protocol::{Call, Lane, PublicKey};
+use protocol::{Call, PublicKey, TrafficClass};
 use tokio::runtime::Handle;
 
 use crate::{CookieIssuer, Principal};
@@ -54,7 +54,7 @@ pub(crate) struct Routes {
 }
 
 pub(crate) struct Route {
-    lane: Lane,
+    lane: TrafficClass,
     pub(crate) max_request_bytes: usize,
     pub(crate) allows: KeyTest,
     pub(crate) start: Start,
@@ -91,7 +91,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     ) -> Self {
         let (gate_state, state) = (self.state.clone(), self.state.clone());
         let route = Route {
-            lane: C::LANE,
+            lane: C::CLASS,
             max_request_bytes: C::MAX_REQUEST_BYTES,
             allows: Box::new(move |caller| allows(&gate_state, caller)),
             start: Box::new(move |caller, from, request| {
@@ -121,7 +121,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// of, or `None` to send it at once. Unlike [`crate::send_as`], this covers every call, and
     /// paces a connection only until such replies have been delivered.
     ///
-    /// Calls on [`Lane::Proof`] and [`Lane::Lease`] run against a deadline, and are never paced.
+    /// Calls on [`TrafficClass::Proof`] and [`TrafficClass::Lease`] run against a deadline, and are never paced.
     pub fn pace(
         mut self,
         share: impl Fn(PublicKey, usize) -> Option<Principal> + Send + Sync + 'static,
@@ -136,7 +136,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
-    /// Runs connections on [`Lane::Proof`], with their handlers, on a runtime of their own.
+    /// Runs connections on [`TrafficClass::Proof`], with their handlers, on a runtime of their own.
     ///
     /// A role that also uses [`Router::trust`] keeps that runtime for the keys it trusts.
     pub fn proofs_on(mut self, runtime: Handle) -> Self {
@@ -144,14 +144,14 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
-    /// Runs trusted keys' connections on [`Lane::Control`] and [`Lane::Bulk`], with their handlers,
+    /// Runs trusted keys' connections on [`TrafficClass::Control`] and [`TrafficClass::Bulk`], with their handlers,
     /// on a runtime of their own.
     pub fn trusted_on(mut self, runtime: Handle) -> Self {
         self.routes.trusted_runtime = Some(runtime);
         self
     }
 
-    /// Runs anyone's connections on [`Lane::Lease`], with their handlers, on a runtime of their own.
+    /// Runs anyone's connections on [`TrafficClass::Lease`], with their handlers, on a runtime of their own.
     pub fn leases_on(mut self, runtime: Handle) -> Self {
         self.routes.lease_runtime = Some(runtime);
         self
@@ -160,7 +160,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
 
 impl Routes {
     /// A call is served only on its own lane, or a segment could be sent ahead of the proofs.
-    pub(crate) fn find(&self, path: &str, lane: Lane) -> Option<&Route> {
+    pub(crate) fn find(&self, path: &str, lane: TrafficClass) -> Option<&Route> {
         self.by_name.get(path.strip_prefix('/')?).filter(|route| route.lane == lane)
     }
 
@@ -176,20 +176,25 @@ impl Routes {
         self.known.as_ref().is_some_and(|known| known(key))
     }
 
-    pub(crate) fn share_for(&self, key: PublicKey, lane: Lane, bytes: usize) -> Option<Principal> {
+    pub(crate) fn share_for(
+        &self,
+        key: PublicKey,
+        lane: TrafficClass,
+        bytes: usize,
+    ) -> Option<Principal> {
         match lane {
-            Lane::Control | Lane::Bulk => self.pacing.as_ref()?(key, bytes),
-            Lane::Proof | Lane::Lease => None,
+            TrafficClass::Control | TrafficClass::Bulk => self.pacing.as_ref()?(key, bytes),
+            TrafficClass::Proof | TrafficClass::Lease => None,
         }
     }
 
     /// The runtime that a connection should move to, if any.
-    pub(crate) fn runtime_for(&self, lane: Lane, trusted: bool) -> Option<&Handle> {
+    pub(crate) fn runtime_for(&self, lane: TrafficClass, trusted: bool) -> Option<&Handle> {
         match lane {
-            Lane::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
-            Lane::Lease => self.lease_runtime.as_ref(),
-            Lane::Control | Lane::Bulk if trusted => self.trusted_runtime.as_ref(),
-            Lane::Proof | Lane::Control | Lane::Bulk => None,
+            TrafficClass::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
+            TrafficClass::Lease => self.lease_runtime.as_ref(),
+            TrafficClass::Control | TrafficClass::Bulk if trusted => self.trusted_runtime.as_ref(),
+            TrafficClass::Proof | TrafficClass::Control | TrafficClass::Bulk => None,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use protocol::{Lane, PublicKey, SecretKey};
+use protocol::{PublicKey, SecretKey, TrafficClass};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -31,7 +31,7 @@ struct Server {
     tls: tls::Acceptor,
     handshakes: Seats<IpAddr>,
     strangers: Seats<IpAddr>,
-    callers: Seats<(PublicKey, Lane)>,
+    callers: Seats<(PublicKey, TrafficClass)>,
     proof_callers: Seats<PublicKey>,
     uplink: Arc<Uplink>,
     meters: Meters,
@@ -104,12 +104,13 @@ impl Server {
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
-        if lane == Lane::Bulk {
+        if lane == TrafficClass::Bulk {
             SockRef::from(&*stream.socket()).set_tcp_notsent_lowat(wire::UNSENT_BYTES)?;
         }
         let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, lane), close);
-        let _proof_seat = (lane == Lane::Proof).then(|| self.proof_callers.take(caller, close));
+        let _proof_seat =
+            (lane == TrafficClass::Proof).then(|| self.proof_callers.take(caller, close));
         let _shared_seat = (!trusted).then(|| self.strangers.take(source, close));
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });

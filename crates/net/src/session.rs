@@ -13,7 +13,7 @@ use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use protocol::{Lane, PublicKey};
+use protocol::{PublicKey, TrafficClass};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -55,7 +55,7 @@ pub(crate) struct Session {
     pub(crate) service: Arc<Service>,
     pub(crate) caller: PublicKey,
     pub(crate) from: IpAddr,
-    pub(crate) lane: Lane,
+    pub(crate) lane: TrafficClass,
     pub(crate) stranger: Option<Stranger>,
     pub(crate) close: CancellationToken,
     pub(crate) meter: Meter,
@@ -65,8 +65,10 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) async fn run(self, pacer: Arc<Pacer>) -> io::Result<()> {
         let streams = self.service.limits.streams;
-        let mut room =
-            self.service.connections.open((self.caller, Lane::Control), self.stranger.clone());
+        let mut room = self
+            .service
+            .connections
+            .open((self.caller, TrafficClass::Control), self.stranger.clone());
         if !room.grow(CONNECTION_BYTES) {
             return Err(io::Error::other("this address holds too much of the strangers' memory"));
         }
@@ -96,7 +98,7 @@ impl Session {
             .max_pending_accept_reset_streams(streams as usize)
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
             .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT);
-        if session.lane == Lane::Bulk {
+        if session.lane == TrafficClass::Bulk {
             builder.keep_alive_timeout(BULK_PING_TIMEOUT);
             // A reply's progress is counted as HTTP/2 takes it, so that must not run far ahead.
             builder.max_send_buf_size(wire::UNSENT_BYTES as usize);
@@ -202,7 +204,7 @@ impl Session {
         let share = self.service.routes.share_for(self.caller, self.lane, bytes.len());
         let paced = share.map(|principal| PACER.get().pace_reply(principal)).transpose().ok()?;
         let (mut patience, close) = (self.patience(), self.close.clone());
-        if self.lane == Lane::Bulk {
+        if self.lane == TrafficClass::Bulk {
             patience.least_bytes_per_s = LEAST_BULK_REPLY_BYTES_PER_S;
         }
         let hang_up = AbortOnDropHandle::new(tokio::spawn(async move {

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use protocol::{Lane, PublicKey, SecretKey, Signature};
+use protocol::{PublicKey, SecretKey, Signature, TrafficClass};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -30,14 +30,15 @@ const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
-const LANES: [Lane; 4] = [Lane::Proof, Lane::Control, Lane::Bulk, Lane::Lease];
+const LANES: [TrafficClass; 4] =
+    [TrafficClass::Proof, TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Lease];
 
-fn alpn(lane: Lane) -> &'static [u8] {
+fn alpn(lane: TrafficClass) -> &'static [u8] {
     match lane {
-        Lane::Proof => b"lanternvault/1/proof",
-        Lane::Control => b"lanternvault/1/control",
-        Lane::Bulk => b"lanternvault/1/bulk",
-        Lane::Lease => b"lanternvault/1/lease",
+        TrafficClass::Proof => b"lanternvault/1/proof",
+        TrafficClass::Control => b"lanternvault/1/control",
+        TrafficClass::Bulk => b"lanternvault/1/bulk",
+        TrafficClass::Lease => b"lanternvault/1/lease",
     }
 }
 
@@ -77,7 +78,7 @@ impl Connector {
         &self,
         socket: TcpStream,
         key: PublicKey,
-        lane: Lane,
+        lane: TrafficClass,
     ) -> Result<Dialled, Error> {
         let mut config = ClientConfig::clone(&self.0);
         config.dangerous().set_certificate_verifier(Arc::new(HoldsItsKey(Some(key))));
@@ -86,7 +87,7 @@ impl Connector {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             let inflow = Inflow::from_server(lane);
-            let silence = (lane == Lane::Bulk).then(Silence::default);
+            let silence = (lane == TrafficClass::Bulk).then(Silence::default);
             let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
@@ -119,7 +120,7 @@ impl Acceptor {
     pub(crate) async fn accept(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Accepted, (PublicKey, Lane))> {
+    ) -> io::Result<(Accepted, (PublicKey, TrafficClass))> {
         socket.set_nodelay(true)?;
         let inflow = Inflow::from_caller();
         let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence: None };
@@ -143,7 +144,7 @@ fn identity(key: &SecretKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public.into()], signer))
 }
 
-fn agreed(session: &CommonState) -> io::Result<(PublicKey, Lane)> {
+fn agreed(session: &CommonState) -> io::Result<(PublicKey, TrafficClass)> {
     let key = session.peer_certificates().and_then(|shown| parse_key(shown.first()?).ok());
     let lane = LANES.into_iter().find(|&lane| session.alpn_protocol() == Some(alpn(lane)));
     key.zip(lane).ok_or_else(|| io::Error::other("the other end named no key or no lane"))

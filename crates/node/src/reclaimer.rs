@@ -14,16 +14,18 @@ use client::Network;
 use daemon::blocking;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
+use protocol::calls::lanes::{EndOfLane, LaneEnd};
 use protocol::calls::node::ListHeldRoots;
 use protocol::calls::question::{Fate, Locate};
-use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo, Tick, Window};
+use protocol::{LaneId, REPLICAS, ReplicaId, SeatInfo, SectorInfo, Window};
 
 use crate::error::Setback;
 use crate::masked::{BatchKey, HeldBatch, MaskedStore};
 use crate::node::ASK_TIMEOUT;
 use crate::retention::{Release, Retention, Whereabouts, now_s};
 use crate::store::{Segment, Store, StoreError};
-use crate::tail::TailKeeper;
+use crate::tail::{TailKeeper, may_grow};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_CHECKS: usize = 16;
@@ -120,14 +122,23 @@ impl Reclaimer {
         self.delete_batches(replica, index, is_trash).await;
     }
 
-    /// Deletes the batches that no verifier has looked at and that can no longer be appended, and
-    /// returns them. An append that was sent at the last moment is over after `append_ticks`.
-    pub(crate) async fn delete_unchallenged_batches(&self) -> Vec<BatchKey> {
-        let Ok(now) = self.network.time().await else { return Vec::new() };
-        let append_ticks = self.network.genesis().profile.append_ticks;
-        let expired_before = Tick(now.tick.0.saturating_sub(append_ticks.into()));
-        let masked = self.masked.clone();
-        blocking(move || masked.batches.delete_unchallenged(expired_before, PERMIT)).await
+    /// Deletes the batches that were never opened, and that their closed lanes leave out.
+    pub(crate) async fn delete_omitted_batches(&self) {
+        let Some(listing) = self.tails.listing() else { return };
+        let unclosed = listing.segments.iter().filter(|it| may_grow(it));
+        let unclosed: HashSet<_> = unclosed.map(|it| (it.replica.sector, it.segment)).collect();
+        let lane_of = |key: &BatchKey| (key.replica.sector, key.placed.segment);
+        let unopened = self.masked.batches.unopened().into_iter();
+        let lanes =
+            unopened.filter(|key| !unclosed.contains(&lane_of(key))).into_group_map_by(lane_of);
+        let clear = |((sector, segment), mut keys): (_, Vec<BatchKey>)| async move {
+            let end = self.network.ask(&EndOfLane(LaneId { sector, segment }), ASK_TIMEOUT).await;
+            let Ok(LaneEnd::Kept(kept)) = end else { return };
+            keys.retain(|key| !kept.contains(&key.placed.batch));
+            let masked = self.masked.clone();
+            blocking(move || masked.batches.delete_unopened(keys, PERMIT)).await;
+        };
+        stream::iter(lanes).for_each_concurrent(CONCURRENT_CHECKS, clear).await;
     }
 
     async fn delete_batches(

@@ -6,12 +6,12 @@ use std::time::Instant;
 use daemon::lock;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes};
+use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
 use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    ExpectBatches, FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, MaskBatch,
-    SealSoon,
+    FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::witness::RecallMark;
@@ -36,23 +36,18 @@ impl Node {
                     node.clone().timed("fetch_sealed", node.fetch_on_behalf(from, call))
                 },
             )
-            .route_from(
-                |_, _| true,
-                |node: Arc<Self>, caller, from, call: MaskBatch| {
-                    node.clone().timed("mask", node.tails.clone().mask(caller, from, call))
-                },
-            )
-            .route_from(
-                |_, _| true,
-                |node: Arc<Self>, caller, from, ExpectBatches(sector)| async move {
-                    node.tails.seat_for(caller, from, sector).await.map(drop)
-                },
-            )
-            .route::<FreePads>(|node: Arc<Self>, caller, FreePads| async move {
-                node.tails.free_pads_for(caller).iter().map(|(_, pads)| *pads).max().unwrap_or(0)
+            .route::<MaskBatch>(|node: Arc<Self>, caller, call| {
+                node.clone().timed("mask", node.tails.clone().mask(caller, call))
             })
-            .route::<FreePadsBySeal>(|node: Arc<Self>, caller, FreePadsBySeal| async move {
-                node.tails.free_pads_for(caller)
+            .route::<ExpectLane>(|node: Arc<Self>, caller, ExpectLane(id)| async move {
+                node.tails.expect_lane(caller, id).await
+            })
+            .route::<ShowLock>(|node: Arc<Self>, caller, ShowLock(lock)| async move {
+                node.clone().timed("show_lock", node.tails.show_lock(caller, lock)).await
+            })
+            .route::<FreePads>(|node: Arc<Self>, _, _| async move { node.tails.free_pads() })
+            .route::<FreePadsBySeal>(|node: Arc<Self>, _, _| async move {
+                node.tails.free_pads_by_seal()
             })
             .route::<SealSoon>(|node: Arc<Self>, caller, call| async move {
                 node.tails.seal_soon(caller, call)

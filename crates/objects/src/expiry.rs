@@ -14,7 +14,7 @@ use client::{Network, NoAnswer};
 use daemon::lock;
 use metadata::names::Serial;
 use protocol::calls::question::Locate;
-use protocol::{Claim, Profile, SectorId, Window};
+use protocol::{Claim, Profile, Receipt, SectorId, Window};
 use tokio::sync::OnceCell;
 
 use crate::context::{ASK_TIMEOUT, Handles};
@@ -26,6 +26,14 @@ pub(crate) const SECTORS_AT_ONCE: usize = 32;
 /// What the ledger has just said of sectors' ends. Many versions share each.
 #[derive(Default)]
 pub(crate) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
+
+/// What other lanes have of a file whose sectors have ended.
+enum Duplicate {
+    None,
+    /// A copy whose batches there have just been certified.
+    Found(Box<Claim>),
+    Unreadable,
+}
 
 /// Asks the ledger how long versions last, and forgets those that have ended.
 pub(crate) struct Expiry {
@@ -101,18 +109,60 @@ impl Expiry {
         Ok(found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger))
     }
 
+    /// Notes another copy of a file, if each of its batches that has ended was also kept by a lane that
+    /// lasts.
+    async fn add_copy_from_duplicates(&self, version: Serial) -> Result<Duplicate, Failure> {
+        let claim = self.catalogue.claim(version).await?.filter(|it| it.entry.content.is_some());
+        let Some(mut claim) = claim else { return Ok(Duplicate::None) };
+        let hashes = claim.placed_pieces().map(|placed| placed.batch).chain([claim.record.batch]);
+        let (hashes, known, mut certificates) =
+            (Vec::from_iter(hashes), Ends::default(), Vec::new());
+        if !self.catalogue.any_is_duplicated(hashes.clone()).await? {
+            return Ok(Duplicate::None);
+        }
+        let mut places = Vec::from_iter(claim.pieces.iter_mut().map(|piece| &mut piece.place));
+        places.push(&mut claim.record.place);
+        'batches: for (place, hash) in places.into_iter().zip(hashes) {
+            if self.end_of(place.sector, &known).await?.is_some() {
+                continue;
+            }
+            let mut is_sure = true;
+            for lane in self.catalogue.lanes_of_duplicate(hash).await? {
+                match self.archive.certify_duplicate((hash, lane)).await {
+                    Ok(Some((other, certificate))) => {
+                        *place = other;
+                        certificates.push(certificate);
+                        continue 'batches;
+                    }
+                    found => is_sure &= found.is_ok(),
+                }
+            }
+            return Ok(if is_sure { Duplicate::None } else { Duplicate::Unreadable });
+        }
+        if certificates.is_empty() {
+            return Ok(Duplicate::None);
+        }
+        self.catalogue.add_copy(Arc::new(Receipt { claim: claim.clone(), certificates })).await?;
+        Ok(Duplicate::Found(Box::new(claim)))
+    }
+
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
     /// Says false if that cannot be told yet, because a sector that is unread may hold one.
     pub(crate) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
         let incomplete = self.catalogue.incomplete();
+        let duplicate = Box::pin(self.add_copy_from_duplicates(version)).await?;
         for (copy, sectors) in self.catalogue.copies_of(version).await? {
             let each = self.ends_of_all(sectors, &Ends::default()).await?;
             if let Some(ends) = each.and_then(|each| each.into_values().min())
-                && !self.is_cut_off(&copy).await?
+                && (matches!(&duplicate, Duplicate::Found(it) if **it == copy)
+                    || !self.is_cut_off(&copy).await?)
             {
                 self.catalogue.switch_to_copy(copy, Term { version, ends }).await?;
                 return Ok(true);
             }
+        }
+        if matches!(duplicate, Duplicate::Unreadable) {
+            return Ok(false);
         }
         if incomplete.is_some_and(|it| it.may_supersede(version))
             && self.catalogue.claim(version).await?.is_some_and(|it| it.entry.content.is_some())

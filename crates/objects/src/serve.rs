@@ -125,10 +125,20 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
 
 fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     let slot = store.handles.profile.slot();
+    let catalogue = store.handles.catalogue.clone();
+    store.handles.archive.note_duplicates(move |duplicates| {
+        let catalogue = catalogue.clone();
+        async move {
+            while let Err(error) = catalogue.note_duplicates(duplicates.clone()).await {
+                tracing::warn!(%error, "cannot note a batch's second lane yet");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
+    });
     let claiming = store.leadership.clone();
-    store.handles.archive.open_sectors(move |sector| {
+    store.handles.archive.open_sectors(Some(lease), move |sector| {
         let leadership = claiming.clone();
-        async move { leadership.claim_sector(lease, sector).await }
+        async move { leadership.claim_sector(sector).await }
     });
     repeat!(jobs, "bookmark", slot * BOOKMARK_INTERVAL_SLOTS, store.recovery => move_bookmark);
     repeat!(jobs, "leeway", slot, store.leadership => review_leeway);

@@ -13,7 +13,7 @@ use metadata::Kind;
 use objects::{Content, Options, Store, Write};
 use prometheus_client::registry::Registry;
 use protocol::{Credits, SecretKey};
-use standin::StandIn;
+use standin::{Conduct, StandIn};
 use tenants::{Authority, Roster, Tenants};
 use tokio::sync::Notify;
 
@@ -115,4 +115,45 @@ async fn a_new_or_an_old_catalogue_catches_up_with_every_write_and_charges_none_
     assert_eq!(after.0, [Some(old), Some(new), None]);
     assert!(after.1 > before.1);
     assert_eq!(run(&standin, &first, async |store| contents(store, &keys).await).await, after);
+}
+
+#[tokio::test]
+async fn a_copy_that_was_kept_without_a_receipt_does_not_bring_a_deleted_file_back() {
+    let (standin, folder) = (StandIn::start(6).await, tempfile::tempdir().unwrap());
+    let enrol = |tenants: &mut Tenants| tenants.enrol(&fixtures::bucket().tenant, Credits(1 << 50));
+    Tenants::edit(&folder.path().join("tenants.toml"), enrol).unwrap();
+    let (name, bytes) = (fixtures::bucket().key("file"), b"some bytes".to_vec());
+
+    run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let filling = |world: &standin::World| {
+            world.sectors.values().find(|it| !it.segments.is_empty()).unwrap().nodes[0].clone()
+        };
+        let node = filling(&standin.world.borrow());
+        standin.direct(&node, Conduct::Evasive);
+        write(store, "file", fixtures::file(), Some(&bytes)).await;
+        standin.direct(&node, Conduct::Honest);
+
+        // The sector that the receipt names ends, and somebody has renewed the other.
+        let record = store.reads.version(&name, None).await.unwrap().unwrap().claim.record;
+        let copies = standin.world.borrow().batches().filter(|it| it.hash == record.batch).count();
+        assert!(copies >= 2);
+        standin.change(|world| {
+            world.window = world.locate(record.place.sector).unwrap().ends.after(1);
+            world
+                .sectors
+                .values_mut()
+                .for_each(|it| (it.open, it.ends) = (false, it.ends.after(9)));
+            world.forgotten.insert(record.place.sector);
+        });
+        let newest = async || store.reads.version(&name, None).await.unwrap();
+        while newest().await.is_some_and(|it| it.claim.record.place == record.place) {
+            store.leadership.confirm_lease().await.unwrap();
+        }
+        assert_eq!(contents(store, &["file"]).await.0, [Some(bytes.clone())]);
+        write(store, "file", Kind::Deletion, None).await;
+    })
+    .await;
+    let rebuilt = async |store: &Store| contents(store, &["file"]).await.0;
+    assert_eq!(run(&standin, &folder.path().join("second"), rebuilt).await, [None]);
 }

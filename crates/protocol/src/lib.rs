@@ -13,6 +13,7 @@ mod freshness;
 mod genesis;
 mod ids;
 mod keys;
+mod lane;
 mod profile;
 mod receipt;
 mod rejection;
@@ -39,15 +40,19 @@ pub use freshness::{Evidence, Stale, UnixTime};
 pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
 pub use ids::{LeaseId, NodeId, PadId, ReplicaId, RoundId, SectorId, Tick, Window};
 pub use keys::{PublicKey, SecretKey, Signature};
+pub use lane::{
+    BatchHeader, Chain, ChainHash, Committed, LaneBatch, LaneId, LaneNode, LaneTerms, Locked,
+    LockedBatches, MAX_BATCHES_AHEAD,
+};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
 pub use rejection::Rejection;
 pub use release::{RULES_VERSION, Release};
-pub use rpc::{Call, Lane, Peer};
+pub use rpc::{Call, Peer, TrafficClass};
 pub use sector::{Grant, REPLICAS, RepairTerms, SeatInfo, SectorInfo};
 pub use segment_set::SegmentSet;
 pub use statement::{Signed, Statement};
-pub use tail::{Masked, PadInfo, PadState, PlacedBatch, Stage, TailSegment};
+pub use tail::{PadInfo, PadState, PlacedBatch, Stage, TailSegment};
 pub use threshold::NetworkKey;
 pub use transaction::{
     Action, Consent, Effect, LEASE_TICKS, NodeOffer, SealCommit, Transaction, TransactionId,

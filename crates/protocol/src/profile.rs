@@ -54,7 +54,7 @@ pub struct Profile {
     pub hedge_ticks: u32,
     /// How long a repair may take before it is taken from its node.
     pub repair_ticks: u32,
-    /// How long an append may take before it is refused.
+    /// How long an upload may wait for a lane before it is refused.
     pub append_ticks: u32,
     /// How long a sector takes appends.
     pub open_windows: u32,
@@ -291,15 +291,13 @@ impl Profile {
     }
 
     fn most_filling_slots(&self) -> u32 {
-        // The slot that ends the wait for an append is no longer open.
-        let afterwards =
-            self.append_patience_slots() + (self.slots_ahead() - 1) + self.quarter_slots();
+        // The last slot of the wait for tips is no longer open.
+        let afterwards = self.closing_slots() + (self.slots_ahead() - 1) + self.quarter_slots();
         self.window_slots.saturating_sub(afterwards)
     }
 
-    /// For how many slots an append may then hold up the segment's completion. Without a limit, one
-    /// slow node could leave the other two no time to seal.
-    pub fn append_patience_slots(&self) -> u32 {
+    /// For how many slots its frozen lane may then take to close, before the seal's deadline moves.
+    fn closing_slots(&self) -> u32 {
         self.window_slots.div_ceil(8)
     }
 
@@ -318,6 +316,21 @@ impl Profile {
 
     fn quarter_slots(&self) -> u32 {
         (self.window_slots / 4).max(1)
+    }
+
+    /// For how long one payment of rent keeps an unused lane open.
+    pub fn lane_rent_ticks(&self) -> u32 {
+        2 * self.window_slots
+    }
+
+    /// The rent for that long, while at most half of each node's pads are lent.
+    pub fn lane_rent(&self) -> Credits {
+        self.price(1, 2)
+    }
+
+    /// What each batch in a lane costs after the first. A lane prepays one for each page.
+    pub fn batch_fee(&self) -> Credits {
+        self.prices.kib_fee.share(1, 100)
     }
 
     /// How long the seals themselves may take. A node takes on no more than it can seal in this time.

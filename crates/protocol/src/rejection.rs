@@ -40,9 +40,9 @@ pub enum Rejection {
     WrongRoots,
     #[error("that seal has another segment size, or is not known to keep the sealing margin")]
     UnsafeSeal,
-    #[error("a pad is unknown, unchecked, lent to another segment, or has another seal")]
+    #[error("a node has no free pad with the sector's seal, or the pad is lent")]
     PadUnavailable,
-    #[error("the batch neither follows the last one in an incomplete segment nor starts the next")]
+    #[error("the lane is not for the sector's next segment")]
     Misplaced,
     #[error("maintenance must last from 1 to {most_windows} windows")]
     MaintenanceOutOfRange { most_windows: u32 },

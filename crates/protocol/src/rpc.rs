@@ -9,7 +9,7 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The path under which the call is served. A change of format gets a new name.
     const NAME: &'static str;
     /// The connection that carries it.
-    const LANE: Lane = Lane::Control;
+    const CLASS: TrafficClass = TrafficClass::Control;
     /// The most bytes that a server reads of the request.
     const MAX_REQUEST_BYTES: usize = 64 << 10;
     /// The most bytes that a caller reads of the reply.
@@ -18,9 +18,9 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Each lane is a connection of its own, so that a proof never waits behind a segment.
+/// Each class has a connection of its own, so that a proof never waits behind a segment.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Challenges, proofs and beacon shares: whatever runs against a deadline.
     Proof,
     /// Small questions and transactions.

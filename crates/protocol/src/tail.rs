@@ -3,10 +3,10 @@
 //! A *pad* is a segment of zeros that a node has sealed in advance. A node stores a new batch masked
 //! with a pad, which takes no time, and seals it later. A replica's masked segments are its *tail*.
 
-use proof::{Batch, Commitment, DataRoot, Mask};
+use proof::{Batch, DataRoot, Mask};
 use serde::{Deserialize, Serialize};
 
-use crate::{NetworkKey, PadId, PublicKey, ReplicaId, Statement, Tick};
+use crate::{NetworkKey, PadId, PublicKey, ReplicaId, Tick};
 
 /// A batch, and the segment of its sector that it lies in.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,31 +16,6 @@ pub struct PlacedBatch {
     pub segment: u32,
     /// The batch.
     pub batch: Batch,
-}
-
-/// A node's word that it has masked a batch and synced the result. It reserves nothing: only the
-/// owner's [`crate::Action::AppendBatch`] lends the pad.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Masked {
-    /// The node's copy.
-    pub replica: ReplicaId,
-    /// What was masked, and for where.
-    pub placed: PlacedBatch,
-    /// The pad.
-    pub pad: PadId,
-    /// The root over the masked pages.
-    pub commitment: Commitment,
-    /// The last tick at which an append may use this.
-    pub expires: Tick,
-}
-
-impl Masked {
-    /// How far ahead one may expire.
-    pub const MAX_LIFE_TICKS: u32 = 60;
-}
-
-impl Statement for Masked {
-    const KIND: &'static str = "masked 1";
 }
 
 impl PadId {
@@ -120,4 +95,6 @@ pub enum Stage {
     Committed,
     /// Its seal has passed. Rounds that are still open may challenge the masked pages.
     Sealed,
+    /// Its lane is open or frozen, and the ledger knows of no batch in it. The node may hold some.
+    Unused,
 }

@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, Release, ReplicaId, SectorId, SegmentSet,
-    Signed, Statement, Tick, Verifier, Vote, Window,
+    Credits, LaneId, LeaseId, PadId, PublicKey, Release, ReplicaId, SectorId, SegmentSet, Signed,
+    Statement, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -63,7 +63,7 @@ pub enum Action {
     Transfer { to: PublicKey, amount: Credits },
     /// Anyone asks for a sector whose files are each kept for at least `term_windows`.
     OpenSector { term_windows: u32 },
-    /// A sector's owner closes it, which refuses any append that is not yet saved.
+    /// A sector's owner closes it. If it has a lane, that is frozen and closes first.
     CloseSector(SectorId),
     /// Anyone pays to keep a sector until a later window.
     Renew { sector: SectorId, ends: Window },
@@ -112,11 +112,10 @@ pub enum Action {
     OfferPad { pad: PadId, seal: seal::Params, root: DataRoot },
     /// A node takes back a pad that is not lent.
     WithdrawPad(PadId),
-    /// A sector's owner adds a batch, with its three nodes' signatures in the order of their seats.
-    /// The batch follows the last one, or starts the next segment and so completes the last.
-    AppendBatch(Box<[Signed<Masked>; REPLICAS]>),
-    /// A sector's owner says that a segment will get no more batches, so that it is sealed sooner.
-    CompleteSegment { sector: SectorId, segment: u32 },
+    /// Always rejected. It keeps the encodings of the later variants.
+    RetiredAppend,
+    /// The same.
+    RetiredCompletion,
     /// A node has sealed and synced these complete segments of its tails.
     CommitSeals(Vec<SealCommit>),
 
@@ -141,6 +140,12 @@ pub enum Action {
     /// A node has these segments of a degraded sector, in copies that the ledger does not list. They
     /// are listed as a source once verifiers have read them.
     OfferSegments { sector: SectorId, segments: SegmentSet },
+
+    /// A sector's owner opens its next segment as a lane, under the lease that its key has now, if
+    /// any. For a lane that is open and unused, this pays the rent anew.
+    OpenLane { lane: LaneId, lease: Option<LeaseId> },
+    /// A lane's owner, or one of its nodes, has it closed. Freezing it again changes nothing.
+    Freeze(LaneId),
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::threshold::NetworkSignature;
-use crate::{NodeId, ReplicaId, RoundId, UnixTime};
+use crate::{LaneId, LockedBatches, NodeId, ReplicaId, RoundId, UnixTime};
 
 /// One verifier's word.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,19 @@ pub enum Vote {
     /// The verifier has started, and drew this number. Whatever the ledger opens once it shows the
     /// number is certain to be news to it, whichever disk it came back with.
     Started(u64),
+    /// A lane has batches that the ledger lacks.
+    Advance(LaneId, LockedBatches),
+    /// The verifier has synced a lane's freeze. This is its highest lock certificate, unless the
+    /// ledger already has that batch.
+    Tip(LaneId, Option<LockedBatches>),
+    /// The verifier has begun a new journal of its votes in lanes. If it had one before, every lane
+    /// is frozen and excludes it. That counts at most once in a window.
+    Journal {
+        /// Drawn at random.
+        id: u64,
+        /// The id that the ledger shows, so that an old vote cannot be replayed.
+        replaces: Option<u64>,
+    },
 }
 
 /// How a node fell short in a round.

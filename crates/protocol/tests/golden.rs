@@ -6,7 +6,7 @@
 use std::fmt::Write;
 
 use codec::byte_string::print;
-use proof::{Batch, Commitment, DataRoot, SealedRoot, SectorRoot};
+use proof::{Batch, Commitment, DataRoot, Layout, SealedRoot, SectorRoot};
 use protocol::calls::node::{Challenge, Read, Target};
 use protocol::calls::question::Fate;
 use protocol::calls::verifier::Fates;
@@ -87,6 +87,11 @@ fn values() -> Vec<(&'static str, Vec<u8>)> {
     };
     let commit = SealCommit { replica: REPLICA, segment: 5, root: SealedRoot([19; 32]) };
     let offer = NodeOffer { address: peer().address, capacity_segments: 2000 };
+    let (lane, layout) =
+        (LaneId { sector: REPLICA.sector, segment: 5 }, Layout::new(1 << 20).unwrap());
+    let batch = Batch { first_page: 0, ..BATCH };
+    let first = LaneBatch { batch, is_last: true, commitments: [Commitment([4; 32]); REPLICAS] };
+    let chain = Chain::EMPTY.then(lane, &layout, &first).unwrap();
     vec![
         ("masked certificate", saved(Contents::Batch(PLACED), Form::Masked)),
         ("sealed certificate", saved(sealed, Form::Sealed)),
@@ -103,11 +108,18 @@ fn values() -> Vec<(&'static str, Vec<u8>)> {
         ("commit seals", transaction(Action::CommitSeals(vec![commit]))),
         ("give up", transaction(Action::GiveUp(vec![REPLICA]))),
         ("redeem", transaction(Action::Redeem(vec![REPLICA]))),
-        ("log mark", LogMark { height: 2300, block: [24; 32], run: 25 }.to_sign(&NETWORK)),
+        (
+            "log mark",
+            LogMark { height: 2300, block: [24; 32], run: 25, journal: 26, writes: 27 }
+                .to_sign(&NETWORK),
+        ),
         (
             "announce release",
             transaction(Action::AnnounceRelease(Release { version: "0.2.0".into(), rules: 10 })),
         ),
+        ("batch header", Chain::EMPTY.header(lane, batch, true).to_sign(&NETWORK)),
+        ("locked", Locked { lane, epoch: 1, chain }.to_sign(&NETWORK)),
+        ("open lane", transaction(Action::OpenLane { lane, lease: Some(LeaseId(28)) })),
     ]
 }
 

@@ -4,7 +4,7 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_utils::N3f1;
 use itertools::Itertools;
-use proof::{Batch, Commitment, DataRoot, SectorRoot};
+use proof::{Commitment, DataRoot, SectorRoot};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::*;
 use rand::{SeedableRng, rngs::StdRng};
@@ -83,36 +83,8 @@ fn what_is_signed_keeps_its_format() {
         }),
         ends: Window(35_040),
     };
-    let masked = Masked {
-        replica: ReplicaId { sector: SectorId(300), number: 1 },
-        placed: PlacedBatch {
-            segment: 2,
-            batch: Batch { first_page: 3, pages: 200, hash: DataRoot([5; 32]) },
-        },
-        pad: PadId(7),
-        commitment: Commitment([4; 32]),
-        expires: Tick(990),
-    };
-    let signed = Signed { author: key, statement: masked, signature: Signature([8; 64]) };
-    let action = Action::AppendBatch(Box::new(std::array::from_fn(|_| signed.clone())));
-    let transaction = Transaction { expires: Tick(1000), salt: 6, action };
     let grant = Grant { batch: DataRoot([5; 32]), chunks: 3..200 };
-    let signed = [
-        saved.to_sign(&network),
-        transaction.to_sign(&network),
-        grant.to_sign(&network),
-        ROUND.to_sign(&network),
-        masked.to_sign(&network),
-    ];
+    let signed = [saved.to_sign(&network), grant.to_sign(&network), ROUND.to_sign(&network)];
     let hashes = signed.map(|bytes| blake3::hash(&bytes).to_hex()[..16].to_owned());
-    assert_eq!(
-        hashes,
-        [
-            "9a1f4bbbf07a758c",
-            "bdb35d752246f4bb",
-            "46f23086422a0d89",
-            "d48e8c594fea4c85",
-            "e442db6c11451707"
-        ]
-    );
+    assert_eq!(hashes, ["9a1f4bbbf07a758c", "46f23086422a0d89", "d48e8c594fea4c85",]);
 }

@@ -204,11 +204,12 @@ async fn execute(
         for (&peer, &theirs) in announcements.borrow_and_update().iter() {
             publisher.agreement.hear(peer, theirs);
         }
-        shared.witnesses.check(handle, blocks.anchor()).await?;
+        shared.witnesses.check(handle, blocks.anchor(), &shared.lanes).await?;
         publisher.publish(&ledger)?;
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);
 
+        blocks.hold_handover(ledger.lanes().next().is_some());
         let block = tokio::select! {
             biased;
             block = blocks.next() => block?,
@@ -239,6 +240,9 @@ pub(crate) async fn apply(
     let execute = move || {
         let before = ledger.clone();
         let Block { height, digest, transactions, .. } = &block;
+        if block.is_handover_due {
+            ledger.expect_handover();
+        }
         let applied = if block.handover {
             let applied = ledger.hand_over(*height, *digest, transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");

@@ -5,6 +5,7 @@
 //! answers callers. [`state`] keeps checkpoints, and fetches one when ours is old or damaged.
 //! `agreement` compares each state with the other verifiers', and `publish` acts on the result.
 //! `retention` keeps a backup and every block since, and `witnesses` detects a rollback of those.
+//! [`lanes`] votes on new batches, without consensus.
 
 mod agreement;
 pub mod backup;
@@ -12,6 +13,7 @@ mod config;
 mod error;
 mod execute;
 pub mod inspect;
+pub mod lanes;
 mod metrics;
 mod parcels;
 mod prove;

@@ -13,6 +13,7 @@ use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::report::GetStatus;
 use tokio::sync::{mpsc, watch};
 
+use crate::lanes::{self, Lanes};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
 use crate::state::Watermark;
@@ -49,11 +50,13 @@ pub async fn run(config: Config) -> Result<(), Error> {
 
     let mut registry = daemon::registry();
     let (pulses, pulses_heard) = mpsc::channel(QUEUED_PULSES);
+    let witnesses = Witnesses::open(&config.secrets_dir, &network.genesis().key)?;
     let shared = Arc::new(Shared {
-        witnesses: Witnesses::open(&config.secrets_dir, &network.genesis().key)?,
         network,
         head: watch::Sender::default(),
         watermark: Watermark::open(&config.secrets_dir)?,
+        lanes: Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?,
+        witnesses,
         directory: NodeDirectory::open(&config.secrets_dir),
         has_lost_history: false.into(),
         health: watch::Sender::default(),
@@ -76,6 +79,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("gauges", update_network_gauges(shared.clone()));
     jobs.spawn("directory", remember_nodes(shared.clone()));
+    jobs.spawn("lanes", lanes::keep_voting(shared.clone()));
     jobs.spawn("follow", shared.network.clone().follow());
     inspect::start(&shared, &config, &mut jobs);
     {
@@ -87,6 +91,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tokio::select! {
         error = execute::run(&shared, &config) => Err(error),
         error = shared.watermark.keep_synced() => Err(error.into()),
+        error = lanes::keep_synced(&shared) => Err(error.into()),
         () = warn_of_losses(&shared) => Ok(()),
         () = stop => Ok(shared.watermark.sync().await?),
     }

@@ -11,6 +11,7 @@ use protocol::threshold::SignatureShare;
 use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
+use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     pub(crate) watermark: Watermark,
     pub(crate) witnesses: Witnesses,
+    pub(crate) lanes: Lanes,
     /// It is in `secrets_dir`, so that witnesses can be asked before there is a ledger.
     pub(crate) directory: NodeDirectory,
     /// Whether neither our disk nor our peers can bring the ledger back to [`Self::known_height`].

@@ -24,6 +24,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
 use crate::Error;
+use crate::lanes::Lanes;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
@@ -49,7 +50,7 @@ pub(crate) struct Witnesses {
     writing: tokio::sync::Mutex<()>,
     added: Notify,
     height: AtomicU64,
-    run: u64,
+    pub(crate) run: u64,
     /// The last marks that we have signed, lowest first.
     recent: Mutex<VecDeque<Mark>>,
 }
@@ -82,9 +83,20 @@ impl Witnesses {
 
     /// Signs a mark on a block that we are about to answer from.
     pub(crate) fn sign(&self, block: &Anchor, network: &Network) {
-        let mark = LogMark { height: block.height(), block: block.digest(), run: self.run };
-        let mark = Signed::new(mark, &network.genesis().key, network.key());
+        let (height, block) = (block.height(), block.digest());
+        self.advance(network, |last| LogMark { height, block, ..last });
+    }
+
+    /// Signs a mark on a write to the journal of lanes, before any vote that rests on it leaves.
+    pub(crate) fn mark_journal(&self, journal: u64, writes: u64, network: &Network) {
+        self.advance(network, |last| LogMark { journal, writes, ..last });
+    }
+
+    fn advance(&self, network: &Network, next: impl FnOnce(LogMark) -> LogMark) {
         let mut recent = lock(&self.recent);
+        let first = LogMark { run: self.run, ..LogMark::default() };
+        let mark = next(recent.back().map_or(first, |last| last.statement));
+        let mark = Signed::new(mark, &network.genesis().key, network.key());
         if recent.len() == RECENT_MARKS {
             recent.pop_front();
         }
@@ -99,7 +111,8 @@ impl Witnesses {
     /// Whether this is one of our latest marks.
     pub(crate) fn is_recent(&self, mark: &Mark) -> bool {
         let recent = lock(&self.recent);
-        let place = recent.binary_search_by_key(&mark.statement.height, |it| it.statement.height);
+        let place =
+            recent.binary_search_by_key(&mark.statement.position(), |it| it.statement.position());
         place.is_ok_and(|place| recent[place] == *mark)
     }
 
@@ -108,8 +121,13 @@ impl Witnesses {
         self.added.notified().await;
     }
 
-    /// Compares the marks up to `executed` with the log.
-    pub(crate) async fn check(&self, consensus: &Handle, executed: &Anchor) -> Result<(), Error> {
+    /// Compares the marks up to `executed` with the log, and then with the journal of lanes.
+    pub(crate) async fn check(
+        &self,
+        consensus: &Handle,
+        executed: &Anchor,
+        lanes: &Lanes,
+    ) -> Result<(), Error> {
         let lowest = || lock(&self.unchecked).first().map(|mark| mark.statement);
         while let Some(mark) = lowest().filter(|mark| mark.height <= executed.height()) {
             let ours = consensus.block_digest(executed, mark.height).await;
@@ -117,6 +135,7 @@ impl Witnesses {
                 self.save().await?;
                 return Err(Error::Forked(mark.height));
             }
+            lanes.check_against(&mark, self.run);
             lock(&self.unchecked).retain(|other| other.statement != mark);
         }
         Ok(())
@@ -220,6 +239,8 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
     {
+        shared.lanes.check_against(&mark.statement, witnesses.run);
+        shared.lanes.synced().await;
         return true;
     }
     witnesses.height.fetch_max(height, Ordering::Relaxed);

@@ -9,6 +9,8 @@ use tokio::sync::oneshot;
 pub(crate) struct Workers {
     /// Signs and combines shares of beacons.
     pub(crate) beacons: Pool,
+    /// Checks and signs what receipts wait for.
+    pub(crate) lanes: Pool,
     /// Applies blocks. Most of that is checking signatures, which its threads share.
     pub(crate) blocks: Pool,
     /// Picks leaves and checks openings.
@@ -25,6 +27,7 @@ impl Workers {
     pub(crate) fn start() -> io::Result<Self> {
         Ok(Self {
             beacons: Pool::start("beacons", 2, None)?,
+            lanes: Pool::start("lanes", threads(8), None)?,
             blocks: Pool::start("blocks", threads(4), None)?,
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,

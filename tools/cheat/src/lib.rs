@@ -27,7 +27,7 @@ pub use flood::Flood;
 pub use gang::{Gang, corrupt, turn};
 pub use liar::{Liar, Lie};
 pub use masker::Masker;
-pub use payer::{Payer, Signatures};
+pub use payer::Payer;
 pub use rogue::Rogue;
 pub use tricks::{Kind, REMADE_PAD_FILE, Reseals, Trick};
 pub use turncoat::{Treachery, Turncoat};

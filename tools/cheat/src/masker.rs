@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -14,12 +14,13 @@ use client::SubmitError;
 use daemon::lock;
 use node::store::{Replica, Sealed, Segment};
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Opening, PageRoots};
+use protocol::calls::lanes::{MaskBatch, Open, SignedBatch, TermsOf};
 use protocol::calls::node::{Chunks, NodeError, Read, Target};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{BatchesOf, MaskBatch, Tails, TailsOf};
+use protocol::calls::tails::{BatchesOf, Tails, TailsOf};
 use protocol::{
-    Action, Masked, PadId, PadState, PlacedBatch, Rejection, ReplicaId, SealCommit, Signed, Stage,
-    TailSegment,
+    Action, Certified, ChainHash, Committed, LaneId, LaneTerms, Locked, PadId, PadState,
+    PlacedBatch, Rejection, ReplicaId, SealCommit, Signed, Stage, TailSegment,
 };
 
 use crate::{Rogue, Trick};
@@ -32,9 +33,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Masker {
     pads: Mutex<HashMap<PadId, Bytes>>,
-    /// The pads that the ledger last called free, and when each pad was last picked.
+    /// The pads that the ledger last called free.
     free_pads: Mutex<Vec<PadId>>,
-    picked: Mutex<HashMap<PadId, Instant>>,
+    lanes: Mutex<HashMap<LaneId, (LaneTerms, Vec<SignedBatch>)>>,
     signed: Mutex<HashSet<(ReplicaId, PlacedBatch)>>,
     plaintext: Mutex<HashMap<DataRoot, Bytes>>,
 }
@@ -53,13 +54,13 @@ impl Masker {
         lock(&self.free_pads).len() as u32
     }
 
-    /// With none free it names one all the same, and leaves it to the ledger to object.
-    fn pick_pad(&self) -> PadId {
-        let mut picked = lock(&self.picked);
-        let free = lock(&self.free_pads);
-        let pad = free.iter().copied().min_by_key(|pad| picked.get(pad)).unwrap_or_default();
-        picked.insert(pad, Instant::now());
-        pad
+    pub(crate) fn terms(&self, lane: LaneId) -> Option<LaneTerms> {
+        Some(lock(&self.lanes).get(&lane)?.0.clone())
+    }
+
+    /// The batches that it has signed for in a lane, from `first` to `last`.
+    pub(crate) fn chain(&self, lane: LaneId, first: u32, last: u32) -> Vec<SignedBatch> {
+        lock(&self.lanes)[&lane].1[first as usize..=last as usize].to_vec()
     }
 }
 
@@ -85,22 +86,69 @@ impl Rogue {
         &self,
         trick: &(impl Trick + ?Sized),
         call: MaskBatch,
-    ) -> Result<Signed<Masked>> {
-        let sector = self.network.ask(&Locate(call.sector), ASK_TIMEOUT).await?;
-        let seats = sector.context("no such sector")?.seats;
-        let seat = seats.iter().find(|seat| seat.node.key == self.key()).context("not ours")?;
-        let batch = Batch::of(call.first_page, &call.bytes)?;
-        let placed = PlacedBatch { segment: call.segment, batch };
-        let pad = call.pad.unwrap_or_else(|| self.masker.pick_pad());
-        let wanted = (seat.replica, placed, pad);
-        let commitment = PageRoots::of(&self.mask(trick, wanted, &call.bytes).await).commitment();
-        lock(&self.masker.signed).insert((seat.replica, placed));
+    ) -> Result<Signed<Committed>> {
+        let (header, lanes) = (call.header.statement, &self.masker.lanes);
+        let terms = match self.masker.terms(header.lane) {
+            Some(terms) => terms,
+            None => {
+                self.network.ask(&TermsOf(header.lane), ASK_TIMEOUT).await?.context("closed")?
+            }
+        };
+        let seat = terms.seat_of(&self.key()).context("not ours")?;
+        let (replica, placed) = (terms.id.replica(seat), terms.id.place(header.batch));
+        let masked = self.mask(trick, (replica, placed, terms.nodes[seat].pad), &call.bytes).await;
+        lock(&self.masker.signed).insert((replica, placed));
         if let Some(keeper) = trick.keeper(self) {
-            lock(&keeper.plaintext).insert(batch.hash, call.bytes);
+            lock(&keeper.plaintext).insert(header.batch.hash, call.bytes);
         }
-        let expires = self.network.time().await?.tick.after(Masked::MAX_LIFE_TICKS / 2);
-        let masked = Masked { replica: seat.replica, placed, pad, commitment, expires };
-        Ok(Signed::new(masked, &self.network.genesis().key, self.network.key()))
+
+        let index = header.index as usize;
+        lock(lanes).entry(terms.id).or_insert((terms, Vec::new()));
+        while lock(lanes)[&header.lane].1.len() < index {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let mut lanes = lock(lanes);
+        let (_, chain) = lanes.get_mut(&header.lane).context("no lane")?;
+        if chain.len() == index {
+            let parent = chain.last().map_or(ChainHash::START, |it| it.commits[0].statement.hash());
+            let committed = Committed {
+                header: header.hash(),
+                parent,
+                commitment: PageRoots::of(&masked).commitment(),
+            };
+            chain.push(SignedBatch { header: call.header, commits: vec![self.sign(committed)] });
+        }
+        Ok(chain[index].commits[0].clone())
+    }
+
+    pub(crate) fn sign(&self, committed: Committed) -> Signed<Committed> {
+        Signed::new(committed, &self.network.genesis().key, self.network.key())
+    }
+
+    pub(crate) async fn lock_batch(
+        &self,
+        terms: &LaneTerms,
+        index: u32,
+    ) -> Option<Certified<Locked>> {
+        let chain = |first| self.masker.chain(terms.id, first, index);
+        self.network.lock_batch(terms, chain, index).await.ok()
+    }
+
+    /// Opens the leaves that a lock certificate picks in a batch, which ought to be its last.
+    pub(crate) async fn answer_lock(
+        &self,
+        trick: &(impl Trick + ?Sized),
+        lock: Certified<Locked>,
+        index: u32,
+    ) -> Option<Open> {
+        let terms = self.masker.terms(lock.statement.lane)?;
+        let seat = terms.seat_of(&self.key())?;
+        let batch = self.masker.chain(terms.id, index, index)[0].header.statement.batch;
+        let mut openings = Vec::new();
+        for target in terms.first_challenge(seat, batch, &lock.signature) {
+            openings.push(self.open_masked(trick, &target).await?);
+        }
+        Some(Open { lock, seat: seat as u8, openings })
     }
 
     async fn mask(

@@ -8,9 +8,10 @@ use client::Network;
 use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
-use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read};
-use protocol::calls::tails::{FetchPad, FreePads, FreePadsBySeal, MaskBatch, TailsOf};
-use protocol::{Profile, PublicKey, ReplicaId};
+use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
+use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
+use protocol::calls::tails::{FetchPad, FreePads, FreePadsBySeal, TailsOf};
+use protocol::{Profile, PublicKey, ReplicaId, Stage};
 use tokio::net::TcpListener;
 
 use crate::{Masker, Trick};
@@ -41,7 +42,11 @@ impl Rogue {
             None => {
                 let question = TailsOf { node: key.public(), known: None };
                 let tails = network.ask(&question, rig::PATIENCE).await?;
-                tails.segments.first().map(|masked| masked.replica)
+                tails
+                    .segments
+                    .iter()
+                    .find(|it| it.stage != Stage::Unused)
+                    .map(|masked| masked.replica)
             }
         };
         Ok(Arc::new(Self { node, network, config, masker: Masker::default(), dropped }))
@@ -67,8 +72,17 @@ impl Rogue {
             .route::<ListRoots>(
                 |(rogue, _): State, _, call| async move { rogue.node.list_roots(call) },
             )
-            .route::<MaskBatch>(|(rogue, trick): State, _, call| async move {
-                trick.mask(&rogue, call).await
+            .route::<ExpectLane>(|_, _, _| async { Ok(()) })
+            .route::<MaskBatch>(|(rogue, trick): State, _, call: MaskBatch| async move {
+                let header = call.header.statement;
+                let committed = trick.mask(&rogue, call).await?;
+                let terms = rogue.masker.terms(header.lane).ok_or(NodeError::NotFound)?;
+                tokio::spawn(async move { trick.carry(&rogue, &terms, header.index).await });
+                Ok(committed)
+            })
+            .route::<ShowLock>(|(rogue, trick): State, _, ShowLock(lock)| async move {
+                let index = lock.statement.chain.batches - 1;
+                rogue.answer_lock(&*trick, lock, index).await.ok_or(NodeError::NotFound)
             })
             .route::<FetchPad>(|(rogue, trick): State, _, FetchPad(pad)| async move {
                 Ok(rogue.pad(&*trick, pad).await)

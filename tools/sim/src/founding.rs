@@ -63,6 +63,10 @@ pub fn key(role: &str, index: usize) -> SecretKey {
     SecretKey::from_seed(proof::Seed::of(format!("{role} {index}").as_bytes()).0)
 }
 
+pub(crate) fn network() -> &'static NetworkKey {
+    &WHOLE_KEY.0
+}
+
 /// What 2f+1 verifiers' shares would make.
 pub fn network_signature(statement: &impl Statement) -> NetworkSignature {
     SignatureShare::new(statement, &WHOLE_KEY.0, &WHOLE_KEY.1).signature

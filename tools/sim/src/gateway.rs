@@ -5,21 +5,25 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use archive::planner::{
-    AttemptId, BatchId, Command, Content, Destination, Event, Planner, Upload, Verdict,
+    AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Planner, Upload,
 };
 use ledger::{Answers, Ledger};
-use proof::{Batch, DataRoot};
+use protocol::calls::lanes::{EndOfLane, LaneEnd};
+use protocol::calls::node::NodeError;
 use protocol::calls::question::{BalanceOf, Locate, Outcome, OutcomeOf, SectorsOf};
-use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::{
-    Action, Effect, Masked, PlacedBatch, PublicKey, Rejection, SecretKey, SectorId, SectorInfo,
-    Signed, Transaction,
+    Action, Chain as LaneChain, Effect, LaneId, PublicKey, Rejection, SecretKey, SectorId,
+    SectorInfo, Signed, Transaction,
 };
 
 use crate::Millis;
+use crate::attempt::{Attempt, Replies};
+use crate::batches::{Draft, MaskedBatch};
 use crate::chain::Chain;
+use crate::conduct::Conduct;
 use crate::founding::key;
 use crate::maskers::Maskers;
+use crate::scene::Scene;
 use crate::surroundings::Surroundings;
 
 const TERM_WINDOWS: u32 = 1000;
@@ -35,26 +39,16 @@ pub(crate) fn sectors(ledger: &Ledger) -> impl Iterator<Item = SectorInfo> {
     listed.into_iter().filter_map(|id| ledger.answer(&Locate(id))?)
 }
 
-/// An `AppendBatch` that was sent.
-pub(crate) struct Append {
-    pub(crate) batch: BatchId,
-    pub(crate) place: CertifyBatch,
-    began: Millis,
-    attempt: AttemptId,
-    transaction: OutcomeOf,
-    is_ordered: bool,
-    /// What the planner was told.
-    pub(crate) verdict: Option<Verdict>,
-}
-
 pub(crate) struct Gateway {
     planner: Planner,
     key: SecretKey,
-    pub(crate) appends: Vec<Append>,
+    pub(crate) attempts: Vec<Attempt>,
     /// The batches for which the planner has told its clients that nothing was saved.
     pub(crate) refused: Vec<BatchId>,
     pages: BTreeMap<BatchId, u32>,
     openings: Vec<OutcomeOf>,
+    opening_lanes: Vec<(LaneId, OutcomeOf)>,
+    open_lanes: Vec<LaneId>,
     /// Answers on their way, and when each is due.
     answers: Vec<(Millis, Event)>,
     next_upload_at: Millis,
@@ -66,7 +60,9 @@ impl Gateway {
         Self {
             planner: Planner::new(ledger.profile()),
             key: key("gateway", 0),
-            appends: Vec::new(),
+            attempts: Vec::new(),
+            opening_lanes: Vec::new(),
+            open_lanes: Vec::new(),
             refused: Vec::new(),
             pages: BTreeMap::new(),
             openings: Vec::new(),
@@ -78,19 +74,24 @@ impl Gateway {
     }
 
     pub(crate) fn has_saved_since(&self, time: Millis) -> bool {
-        self.appends.iter().any(|it| it.began >= time && it.verdict == Some(Verdict::Saved))
+        self.attempts.iter().any(|it| it.began >= time && it.is_saved)
     }
 
     /// Whether each batch that was made has been saved or refused.
     pub(crate) fn has_answered_all(&self) -> bool {
-        let is_saved = |batch| {
-            self.appends.iter().any(|it| it.batch == batch && it.verdict == Some(Verdict::Saved))
-        };
-        self.appends.iter().all(|append| append.verdict.is_some())
-            && self.pages.keys().all(|batch| self.refused.contains(batch) || is_saved(*batch))
+        let is_saved = |batch| self.attempts.iter().any(|it| it.batch == batch && it.is_saved);
+        self.pages.keys().all(|batch| self.refused.contains(batch) || is_saved(*batch))
     }
 
-    pub(crate) fn step(&mut self, maskers: &mut Maskers, around: &mut Surroundings) {
+    /// Moves the messages between nodes and verifiers.
+    pub(crate) fn step_attempts(&mut self, scene: &mut Scene) {
+        for index in 0..self.attempts.len() {
+            let (earlier, rest) = self.attempts.split_at_mut(index);
+            rest[0].step(earlier, scene);
+        }
+    }
+
+    pub(crate) fn step(&mut self, maskers: &Maskers, replies: &Replies, around: &mut Surroundings) {
         let ledger = around.chain.tip().clone();
         let now = Duration::from_millis(around.now);
         if self.next_upload_at <= around.now && !self.has_saved_since(around.plan.calm_from) {
@@ -109,30 +110,56 @@ impl Gateway {
         events.extend(self.answers.extract_if(.., |(due, _)| *due <= around.now).map(|it| it.1));
         self.openings
             .retain(|opening| opened(&ledger, opening).map(|it| events.push(it)).is_none());
-        events.extend(self.appends.iter_mut().filter_map(|append| append.news(&ledger)));
+        self.hear_of_lanes(&ledger, replies, &mut events);
         events.into_iter().for_each(|event| self.planner.handle(event, now));
         for command in self.planner.poll(now) {
             self.carry_out(command, maskers, around);
         }
     }
 
-    /// Now and then, in the storm, races the latest append behind the planner's back.
+    fn hear_of_lanes(&mut self, ledger: &Ledger, replies: &Replies, events: &mut Vec<Event>) {
+        for attempt in self.attempts.iter_mut().filter(|it| !it.is_saved && !it.is_cancelled) {
+            let is_sealed = matches!(ledger.saved_batch(&attempt.masked.place()), Some(Ok(_)));
+            attempt.is_saved = is_sealed || attempt.has_receipt(replies);
+            events.extend(attempt.is_saved.then_some(Event::Saved(attempt.id)));
+        }
+        self.opening_lanes.retain(|&(lane, ref opening)| {
+            let Some(outcome) = ledger.answer(opening) else { return true };
+            let result = if let Outcome::Rejected(reason) = outcome { Err(reason) } else { Ok(()) };
+            self.open_lanes.extend(result.is_ok().then_some(lane));
+            events.push(Event::LaneOpened(lane, result));
+            false
+        });
+        self.open_lanes.retain(|&lane| {
+            let kept = match ledger.answer(&EndOfLane(lane)) {
+                Some(LaneEnd::Kept(batches)) => batches.len() as u32,
+                Some(LaneEnd::Forgotten) => u32::MAX,
+                None => return true,
+            };
+            events.push(Event::LaneClosed { lane, kept });
+            false
+        });
+    }
+
+    /// Now and then, in the storm, races the latest batch behind the planner's back.
     fn interfere(&mut self, around: &mut Surroundings) {
-        let Some(CertifyBatch { sector, placed }) = self.appends.last().map(|it| it.place) else {
-            return;
-        };
-        let segment = placed.segment;
+        let Some(lane) = self.attempts.last().map(|it| it.masked.locked.lane) else { return };
+        let LaneId { sector, segment } = lane;
         let action = match around.luck.below(30) {
             _ if around.now >= around.plan.calm_from => return,
             0 => Action::CloseSector(sector),
-            1 | 2 => Action::CompleteSegment { sector, segment },
+            1 | 2 => Action::Freeze(lane),
             3 => Action::Demand { sector, segment },
+            4 => Action::Renew {
+                sector,
+                ends: protocol::Window(2 * TERM_WINDOWS + around.now as u32),
+            },
             _ => return,
         };
         self.submit(action, around.chain);
     }
 
-    fn carry_out(&mut self, command: Command, maskers: &mut Maskers, around: &mut Surroundings) {
+    fn carry_out(&mut self, command: Command, maskers: &Maskers, around: &mut Surroundings) {
         match command {
             Command::Probe(node) => {
                 let seal = around.chain.tip().profile().seal;
@@ -147,39 +174,62 @@ impl Gateway {
             Command::CloseSector(sector) => {
                 _ = self.submit(Action::CloseSector(sector), around.chain)
             }
-            Command::CompleteSegment { sector, segment } => {
-                self.submit(Action::CompleteSegment { sector, segment }, around.chain);
+            Command::OpenLane { lane, .. } => {
+                let opening = self.submit(Action::OpenLane { lane, lease: None }, around.chain);
+                self.opening_lanes.push((lane, opening));
             }
+            Command::PayRent(lane) => {
+                _ = self.submit(Action::OpenLane { lane, lease: None }, around.chain)
+            }
+            Command::Freeze(lane) => _ = self.submit(Action::Freeze(lane), around.chain),
             Command::Pack { batch, pages, .. } => _ = self.pages.insert(batch, pages),
-            Command::Mask { attempt, batch, to } => {
-                let placed = self.place(batch, &to);
-                for seat in 0..to.nodes.len() {
-                    let answer = maskers.mask(&to, seat, placed, around).map(Box::new);
-                    self.answer_soon(Event::Masked { attempt, seat, answer }, around);
-                }
-            }
-            Command::Append { attempt, batch, masked } => {
-                let Masked { replica, placed, .. } = masked[0].statement;
-                let transaction = self.submit(Action::AppendBatch(masked), around.chain);
-                self.appends.push(Append {
-                    batch,
-                    place: CertifyBatch { sector: replica.sector, placed },
-                    began: around.now,
-                    attempt,
-                    transaction,
-                    is_ordered: false,
-                    verdict: None,
-                });
+            Command::Send { attempt, batch, to, .. } => {
+                self.send((attempt, batch), &to, maskers, around)
             }
             Command::RefuseBatch(batch, _) => self.refused.push(batch),
-            Command::Cancel(_) | Command::RefuseUpload(..) => {}
+            Command::Cancel(id) => {
+                self.attempts
+                    .iter_mut()
+                    .filter(|it| it.id == id)
+                    .for_each(|it| it.is_cancelled = true);
+            }
+            Command::RefuseUpload(..) => {}
         }
     }
 
-    fn place(&self, batch: BatchId, to: &Destination) -> PlacedBatch {
-        let hash = DataRoot::of(&codec::encode(&(self.next_salt >> 32, batch.0)));
-        let batch = Batch { first_page: to.first_page, pages: self.pages[&batch], hash };
-        PlacedBatch { segment: to.segment, batch }
+    /// Nodes take a batch only in an unclosed lane, and after all its predecessors.
+    fn send(
+        &mut self,
+        ids @ (attempt, batch): (AttemptId, BatchId),
+        to: &Destination,
+        maskers: &Maskers,
+        around: &mut Surroundings,
+    ) {
+        let last = self.attempts.iter().map(|it| it.masked.locked).rfind(|it| it.lane == to.lane);
+        let after = last.map_or(LaneChain::EMPTY, |last| last.chain);
+        let lane = around.chain.tip().lane(to.lane).filter(|_| after.batches == to.index);
+        let terms =
+            lane.map(|lane| lane.terms.clone()).ok_or(MaskFailure::Declined(NodeError::Invalid));
+        let nodes = to.nodes.each_ref().map(|node| maskers.mask(node.key, around));
+        for (seat, node) in nodes.into_iter().enumerate() {
+            let answer = node.and(terms.clone()).map(drop);
+            self.answer_soon(Event::Masked { attempt, seat, answer }, around);
+        }
+        let (Ok(terms), [Ok(first), Ok(second), Ok(third)]) = (terms, nodes) else { return };
+        assert_eq!(after.end_page, to.first_page, "the planner left a gap");
+        let nodes = [first, second, third];
+        // A forger masks honestly in half of its sectors, or it would never have a seal to forge.
+        let forges = |node: usize| {
+            around.plan.conduct[node] == Conduct::Forges && to.lane.sector.0.is_multiple_of(2)
+        };
+        let draft = Draft {
+            pages: self.pages[&batch],
+            label: self.next_salt >> 32 << 32 | batch.0,
+            is_last: to.is_last,
+            false_pages: nodes.map(|node| if forges(node) { u32::MAX } else { 0 }),
+        };
+        let masked = MaskedBatch::new(&terms, after, &draft);
+        self.attempts.push(Attempt::new(ids, masked, (terms, nodes), around.now));
     }
 
     fn answer_soon(&mut self, event: Event, around: &mut Surroundings) {
@@ -193,26 +243,6 @@ impl Gateway {
         let signed = Signed::new(transaction, &chain.tip().genesis().key, &self.key);
         chain.submit(None, codec::encode(&signed).into());
         OutcomeOf { id: signed.id(), expires }
-    }
-}
-
-impl Append {
-    /// What the ledger now says, if the planner has not heard it yet.
-    fn news(&mut self, ledger: &Ledger) -> Option<Event> {
-        if self.verdict.is_some() {
-            return None;
-        }
-        let outcome = ledger.answer(&self.transaction);
-        self.verdict = match (ledger.saved_batch(&self.place), outcome) {
-            (_, Some(Outcome::Rejected(reason))) => Some(Verdict::Rejected(reason)),
-            (Some(Ok(_)), _) => Some(Verdict::Saved),
-            (Some(Err(Uncertified::Refused)), _) => Some(Verdict::Refused),
-            (Some(Err(Uncertified::Forgotten)), _) => Some(Verdict::Forgotten),
-            (None, _) => None,
-        };
-        let is_newly_ordered = outcome.is_some() && !std::mem::replace(&mut self.is_ordered, true);
-        let decided = self.verdict.map(|verdict| Event::Decided(self.attempt, verdict));
-        decided.or(is_newly_ordered.then_some(Event::Ordered(self.attempt)))
     }
 }
 

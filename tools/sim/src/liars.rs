@@ -40,13 +40,18 @@ pub(crate) trait Lie: Debug + Sync + std::panic::RefUnwindSafe {
         vec![vote]
     }
 
+    /// Whether its shares in lanes are of any use to the gateway.
+    fn gives_shares(&self) -> bool {
+        self.orders()
+    }
+
     /// Whether it helps consensus to a quorum.
     fn orders(&self) -> bool {
         true
     }
 }
 
-/// Says no to every honest node and yes to every cheater, and calls the cutoff at once.
+/// Says no to every honest node and yes to every cheater, calls the cutoff at once, and shows only empty tips.
 #[derive(Debug)]
 struct FalseReports;
 
@@ -65,12 +70,14 @@ impl Lie for FalseReports {
                 };
                 vec![Vote::Inspected { scope, replica, serial, finding }]
             }
+            Vote::Tip(lane, _) => vec![Vote::Tip(lane, None)],
             other => vec![other],
         }
     }
 }
 
 /// Excuses a friend that falls short, or sits the round out, in the hope of a void.
+/// It withholds its tips, in the hope of an overdue seal.
 #[derive(Debug)]
 struct Abstains;
 
@@ -82,7 +89,8 @@ impl Lie for Abstains {
                 let misses = round.0.is_multiple_of(2).then(|| excuses.collect());
                 vec![Vote::Report { round, beacon, clock, misses }, Vote::Cutoff(round)]
             }
-            Vote::Inspected { finding: Finding::Forged | Finding::Undelivered, .. } => Vec::new(),
+            Vote::Inspected { finding: Finding::Forged | Finding::Undelivered, .. }
+            | Vote::Tip(..) => Vec::new(),
             other => vec![other],
         }
     }
@@ -127,6 +135,10 @@ impl Lie for FalseEchoes {
 struct Equivocates;
 
 impl Lie for Equivocates {
+    fn gives_shares(&self) -> bool {
+        false
+    }
+
     fn pulse(&self, pulse: &mut Pulse, sending: &Sending) {
         if sending.to.is_multiple_of(2) {
             let bad = SignatureShare { index: 0, signature: NetworkSignature([2; 48]) };

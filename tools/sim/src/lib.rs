@@ -1,10 +1,12 @@
 //! A whole network on virtual time, made from one seed.
 //!
-//! The ledger, and each verifier's `Rounds` and `Schedule`, are the real ones, and so is the
+//! The ledger, and each verifier's `Rounds`, `Schedule` and `Voter`, are the real ones, and so is the
 //! gateway's `Planner`. Consensus, links and nodes are models. Each run is a storm of faults and
 //! then a calm, in which the network must converge although its liars go on.
 //! `journal/simulation.md` says what is left out.
 
+mod attempt;
+mod batches;
 mod chain;
 mod conduct;
 pub mod durability;
@@ -12,6 +14,7 @@ mod faults;
 pub mod flood;
 pub mod founding;
 mod gateway;
+mod lane;
 mod liars;
 mod listener;
 mod luck;
@@ -23,6 +26,7 @@ mod operators;
 mod plan;
 mod scene;
 mod surroundings;
+mod voting;
 mod world;
 
 use std::panic::catch_unwind;
@@ -55,6 +59,11 @@ pub fn run_with_gang(seed: u64) -> Outcome {
 /// Runs one seed with a long outage of a node, maintenance, and redemption.
 pub fn run_with_outages(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_outages())
+}
+
+/// Runs one seed of an attack on a single lane, by its owner, its nodes and f verifiers together.
+pub fn run_lane_attack(seed: u64) -> Outcome {
+    catch_unwind(|| lane::run(seed)).unwrap_or_else(|_| Outcome::panicked())
 }
 
 /// The faults, liars and cheaters of one seed, for a person to read.

@@ -33,6 +33,9 @@ struct Options {
     /// Have a node down for long, nodes and cheaters announce maintenance, and all redeem their copies.
     #[arg(long, conflicts_with_all = ["flapping", "gang"])]
     outages: bool,
+    /// Instead of a whole network, run an attack on one lane by its owner, its nodes and f verifiers.
+    #[arg(long, conflicts_with_all = ["flapping", "gang", "outages", "describe"])]
+    lane: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
     describe: bool,
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
     let run = if options.flapping { sim::run_with_flapping } else { sim::run };
     let run = if options.gang { sim::run_with_gang } else { run };
     let run = if options.outages { sim::run_with_outages } else { run };
+    let run = if options.lane { sim::run_lane_attack } else { run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
     let outcomes: Vec<_> = pool.expect("threads can be started").install(run_all);

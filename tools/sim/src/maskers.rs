@@ -2,17 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use archive::planner::{Destination, MaskFailure};
+use archive::planner::MaskFailure;
 use ledger::{Answers, Ledger};
-use proof::{Commitment, DataRoot};
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::{Tails, TailsOf};
-use protocol::{
-    Action, Masked, PadId, PadState, PlacedBatch, PublicKey, ReplicaId, SealCommit, SecretKey,
-    Signed, Stage,
-};
+use protocol::{Action, PadId, PadState, PublicKey, ReplicaId, SealCommit, SecretKey, Stage};
 
 use crate::Millis;
+use crate::batches::PAD_ROOT;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
@@ -21,14 +18,12 @@ use crate::surroundings::Surroundings;
 
 /// How long a node waits for a transaction to show before it sends it again.
 const RESEND_MS: Millis = 500;
-const SIGNATURE_TICKS: u32 = 20;
 
 pub(crate) struct Maskers {
     keys: Vec<(SecretKey, PublicKey)>,
     /// When each complete segment is next committed. The first time is when its seal ends.
     commits: BTreeMap<(ReplicaId, u32), Millis>,
     next_offers: Vec<Millis>,
-    pads_picked: usize,
 }
 
 pub(crate) fn tails_of(ledger: &Ledger, node: PublicKey) -> Tails {
@@ -44,7 +39,7 @@ impl Maskers {
     pub(crate) fn new() -> Self {
         let keys = (0..NODES).map(|node| key("node", node)).map(|key| (key.clone(), key.public()));
         let next_offers = vec![0; NODES];
-        Self { keys: keys.collect(), commits: BTreeMap::new(), next_offers, pads_picked: 0 }
+        Self { keys: keys.collect(), commits: BTreeMap::new(), next_offers }
     }
 
     /// The node's number, if it answers.
@@ -57,30 +52,17 @@ impl Maskers {
         self.reach(node, around).map(|_| free_pads(around.chain.tip(), node).len() as u32)
     }
 
+    /// The node's number, if it masks a batch now.
     pub(crate) fn mask(
-        &mut self,
-        to: &Destination,
-        seat: usize,
-        placed: PlacedBatch,
+        &self,
+        node: PublicKey,
         around: &Surroundings,
-    ) -> Result<Signed<Masked>, MaskFailure> {
-        let (ledger, node) = (around.chain.tip(), to.nodes[seat].key);
+    ) -> Result<usize, MaskFailure> {
         let number = self.reach(node, around).ok_or(MaskFailure::NoAnswer)?;
-        if around.plan.faults.has(around.now, Fault::NodeWiped(number)) {
-            return Err(MaskFailure::Declined(NodeError::Disk));
+        match around.plan.faults.has(around.now, Fault::NodeWiped(number)) {
+            true => Err(MaskFailure::Declined(NodeError::Disk)),
+            false => Ok(number),
         }
-        self.pads_picked += 1;
-        let free = free_pads(ledger, node);
-        let any = self.pads_picked.checked_rem(free.len()).map(|index| free[index]);
-        let pad = to.pads.map(|pads| pads[seat]).or(any);
-        let masked = Masked {
-            replica: ReplicaId { sector: to.sector, number: seat as u32 },
-            placed,
-            pad: pad.ok_or(MaskFailure::Declined(NodeError::NoPad))?,
-            commitment: Commitment(DataRoot::of(&codec::encode(&(node, placed))).0),
-            expires: ledger.time().tick.after(SIGNATURE_TICKS),
-        };
-        Ok(Signed::new(masked, &ledger.genesis().key, &self.keys[number].0))
     }
 
     pub(crate) fn step(&mut self, around: &mut Surroundings) {
@@ -96,9 +78,10 @@ impl Maskers {
                 self.next_offers[node] = now + RESEND_MS;
                 let pads = (0..ledger.profile().max_pads).map(PadId);
                 let missing = pads.filter(|&pad| tails.pads.iter().all(|known| known.id != pad));
-                actions.extend(missing.map(|pad| {
-                    let root = DataRoot::of(&codec::encode(&(public, pad)));
-                    Action::OfferPad { pad, seal: ledger.profile().seal, root }
+                actions.extend(missing.map(|pad| Action::OfferPad {
+                    pad,
+                    seal: ledger.profile().seal,
+                    root: *PAD_ROOT,
                 }));
             }
             let complete =

@@ -4,18 +4,22 @@ use std::time::{Duration, Instant};
 
 use ledger::Ledger;
 use proof::Seed;
-use protocol::{Action, NodeId, RoundId, SecretKey, UnixTime, Vote};
+use protocol::calls::lanes::{LaneError, Open};
+use protocol::calls::tails::CertifyBatch;
+use protocol::{Action, LaneId, NodeId, RoundId, SecretKey, UnixTime, Vote};
 use verifier::inspect::{self, Duty, Schedule};
+use verifier::lanes::{Commits, GenuineLock};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 
 use crate::Millis;
 use crate::faults::{Disk, Fault};
-use crate::founding::{key, share_of, sign};
+use crate::founding::{key, network, share_of, sign};
 use crate::liars::Sending;
 use crate::listener::Listener;
 use crate::luck::Luck;
 use crate::nodes::Visit;
 use crate::scene::{Input, Scene};
+use crate::voting::JournaledVoter;
 
 const BLOCKS_PER_STEP: usize = 8;
 const EXAMINATION_MS: std::ops::Range<Millis> = 20..300;
@@ -29,12 +33,24 @@ pub(crate) struct Member {
     rules: Option<(Rounds, Schedule)>,
     /// By seat: the rounds in the last pulse from there, which a liar makes use of.
     their_rounds: Vec<Vec<RoundId>>,
+    /// Its journal is beside its keys, so no fault of its disk touches it.
+    lanes: JournaledVoter,
+    /// The calls that wait for a receipt share.
+    awaited: Vec<CertifyBatch>,
 }
 
 impl Member {
     pub(crate) fn new(seat: usize, seats: usize) -> Self {
         let (key, their_rounds) = (key("verifier", seat), vec![Vec::new(); seats]);
-        Self { seat, key, executed: 0, rules: None, their_rounds }
+        Self {
+            seat,
+            key,
+            executed: 0,
+            rules: None,
+            their_rounds,
+            lanes: JournaledVoter::new(seat),
+            awaited: Vec::new(),
+        }
     }
 
     pub(crate) fn is_level(&self, scene: &Scene) -> bool {
@@ -64,7 +80,8 @@ impl Member {
             let open = ledger.rounds().map(|round| OpenRound::of(round, self.seat));
             rounds.handle_ledger(now, Progress::of(ledger, self.seat), open);
         }
-        for (_, input) in scene.mail[self.seat].extract_if(.., |(due, _)| *due <= scene.now) {
+        let mail = scene.mail[self.seat].extract_if(.., |(due, _)| *due <= scene.now);
+        for (_, input) in mail.collect::<Vec<_>>() {
             match input {
                 Input::Pulse(from, pulse) => {
                     self.their_rounds[from] = pulse.releases.iter().map(|it| it.round).collect();
@@ -77,6 +94,9 @@ impl Member {
                 Input::Examined(serial, examined) => {
                     schedule.handle_examined(now, serial, examined);
                 }
+                Input::Commit(lane, commits) => self.lock(lane, &commits, scene),
+                Input::Open(open) => _ = self.check_openings(*open, scene),
+                Input::Certify(asked) => self.awaited.push(asked),
             }
         }
         while let Some(tasks) = Some(rounds.poll_tasks(now)).filter(|tasks| !tasks.is_empty()) {
@@ -88,12 +108,60 @@ impl Member {
                 inspect::Task::Vote(vote) => self.vote(vote, scene),
             }
         }
+        self.vote_in_lanes(scene);
         self.rules = Some((rounds, schedule));
+    }
+
+    fn gives_shares(&self, scene: &Scene) -> bool {
+        scene.plan.lies[self.seat].iter().all(|lie| lie.gives_shares())
+    }
+
+    fn lock(&mut self, lane: LaneId, commits: &Commits, scene: &mut Scene) {
+        let (now, ledger) = (scene.clock(self.seat, scene.now), self.ledger(scene));
+        match self.lanes.voter.handle_commits(now, ledger, commits) {
+            Ok(locked) if self.gives_shares(scene) => {
+                scene
+                    .replies
+                    .lock_shares
+                    .entry(locked.chain.headers)
+                    .or_default()
+                    .insert(self.seat);
+            }
+            Err(LaneError::Behind { next }) => {
+                _ = scene.replies.behind.insert((lane, self.seat), next)
+            }
+            Ok(_) | Err(_) => {}
+        }
+    }
+
+    fn check_openings(
+        &mut self,
+        (lock, open): (GenuineLock, Open),
+        scene: &Scene,
+    ) -> Result<bool, LaneError> {
+        let (now, ledger) = (scene.clock(self.seat, scene.now), self.ledger(scene));
+        let challenge = self.lanes.voter.first_challenge(&open.lock.statement)?;
+        self.lanes.voter.handle_passed(now, ledger, &challenge.check(network(), lock, &open)?)
+    }
+
+    fn vote_in_lanes(&mut self, scene: &mut Scene) {
+        let (now, ledger) = (scene.clock(self.seat, scene.now), self.ledger(scene));
+        for vote in self.lanes.voter.poll_votes(now, ledger, || scene.now) {
+            self.vote(vote, scene);
+        }
+        self.lanes.sync();
+        let (gives_shares, voter) = (self.gives_shares(scene), &self.lanes.voter);
+        let is_answered = |asked: &mut _| gives_shares && voter.saved(asked).is_some();
+        for CertifyBatch { sector, placed } in self.awaited.extract_if(.., is_answered) {
+            scene.replies.receipt_shares.entry((sector, placed)).or_default().insert(self.seat);
+        }
     }
 
     fn die(&mut self, disk: Disk, scene: &mut Scene) {
         scene.mail[self.seat].clear();
         if self.rules.take().is_some() {
+            self.lanes.restart();
+            self.awaited.clear();
             let known = &mut scene.chain.known[self.seat];
             *known = match disk {
                 Disk::Intact => *known,

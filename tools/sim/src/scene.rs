@@ -5,11 +5,15 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use ledger::Ledger;
+use protocol::calls::lanes::Open;
+use protocol::calls::tails::CertifyBatch;
 use protocol::threshold::NetworkSignature;
-use protocol::{RoundId, RoundOpened};
+use protocol::{LaneId, RoundId, RoundOpened};
 use verifier::inspect::Examined;
+use verifier::lanes::{Commits, GenuineLock};
 use verifier::rounds::{Hearing, Pulse};
 
+use crate::attempt::Replies;
 use crate::chain::Chain;
 use crate::luck::Luck;
 use crate::observer::Observer;
@@ -24,6 +28,7 @@ pub(crate) struct Scene {
     pub(crate) chain: Chain,
     /// By seat: what is on its way, and when it is due.
     pub(crate) mail: Vec<Vec<(Millis, Input)>>,
+    pub(crate) replies: Replies,
     pub(crate) observer: Observer,
     beacons: BTreeMap<RoundId, NetworkSignature>,
     origin: Instant,
@@ -34,6 +39,9 @@ pub(crate) enum Input {
     Hearings { round: RoundId, is_slot: bool, hearings: Vec<Hearing> },
     RollCall(Instant, Vec<Option<Instant>>),
     Examined(u64, Examined),
+    Commit(LaneId, Commits),
+    Open(Box<(GenuineLock, Open)>),
+    Certify(CertifyBatch),
 }
 
 impl Scene {
@@ -45,6 +53,7 @@ impl Scene {
             observer: Observer::new(plan.clone(), &ledger),
             chain: Chain::new(ledger, &plan),
             mail: (0..plan.shape.verifiers).map(|_| Vec::new()).collect(),
+            replies: Replies::default(),
             beacons: BTreeMap::new(),
             origin: Instant::now() + Duration::from_secs(60),
             plan,

@@ -61,10 +61,11 @@ impl World {
             scene.observer.finalized(scene.chain.tip(), &self.gateway);
         }
         self.members.iter_mut().for_each(|member| member.step(scene));
+        self.gateway.step_attempts(scene);
         if now.is_multiple_of(CLIENT_STEP_MS) {
-            let Scene { plan, chain, luck, .. } = scene;
+            let Scene { plan, chain, luck, replies, .. } = scene;
             let around = &mut Surroundings { now, plan, chain, luck };
-            self.gateway.step(&mut self.maskers, around);
+            self.gateway.step(&self.maskers, replies, around);
             self.maskers.step(around);
             self.repairers.step(around);
             operators::step(around);

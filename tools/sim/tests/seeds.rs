@@ -46,6 +46,25 @@ fn the_first_seeds_keep_every_promise_while_nodes_go_away_and_redeem_their_copie
 }
 
 #[test]
+fn no_attack_on_a_lane_contradicts_a_receipt_or_gets_one_unearned() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in 0..300 {
+        let outcome = sim::run_lane_attack(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
+    }
+    let wanted = [
+        "verifiers on two forks",
+        "an invented chain",
+        "a lost journal",
+        "a receipt ahead of the ledger",
+        "a receipt made after the close",
+        "a batch kept without a receipt",
+    ];
+    assert!(wanted.iter().all(|state| reached.contains(state)), "{reached:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
     for seed in 0..5 {
         assert_eq!(sim::run(seed), sim::run(seed));

@@ -1,6 +1,7 @@
 //! Stands in for a network in the tests of clients and gateways: real sockets, signatures and
 //! proofs, but no seal and no consensus, and any party misbehaves when it is told to.
 
+mod lanes;
 mod node;
 mod tails;
 mod verifier;

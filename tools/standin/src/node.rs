@@ -4,9 +4,10 @@ use codec::AtMost;
 use net::Router;
 use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
+use protocol::calls::lanes::{MaskBatch, Open, ShowLock};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
-use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, MaskBatch};
-use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
+use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches};
+use protocol::{ChainHash, Committed, Peer, PublicKey, Signed};
 
 use crate::{Conduct, Party, World};
 
@@ -16,6 +17,7 @@ pub(crate) fn router(party: Party) -> Router<Party> {
             party.when(|world| Some(vec![(world.profile.seal, world.free_pads)])).await
         })
         .route::<MaskBatch>(mask)
+        .route::<ShowLock>(open)
         .route::<Read>(read)
         .route::<FindReplicas>(find_replicas)
         .route::<ListNodes>(|party: Party, _, _| async move {
@@ -73,25 +75,32 @@ async fn list_batches(
     }
 }
 
-async fn mask(party: Party, _: PublicKey, call: MaskBatch) -> Result<Signed<Masked>, NodeError> {
-    let works = |world: &World| world.conduct_of(&party.key) != Conduct::Dawdling;
-    let free_pads = party.when(|world| works(world).then_some(world.free_pads)).await;
-    let pad =
-        call.pad.or((free_pads > 0).then_some(PadId(call.segment))).ok_or(NodeError::NoPad)?;
-    assert_eq!(pad, PadId(call.segment), "a batch names another segment's pad");
-    let mut batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
-    batch.hash.0[0] ^= u8::from(party.conduct().await == Conduct::Lying);
-    party.world.send_modify(|world| _ = world.masked.insert(batch.hash, call.bytes));
-    let nodes = party.world.borrow().sectors[&call.sector].nodes.clone();
+async fn mask(party: Party, _: PublicKey, call: MaskBatch) -> Result<Signed<Committed>, NodeError> {
+    let works =
+        |world: &World| Some(world.conduct_of(&party.key)).filter(|it| *it != Conduct::Dawdling);
+    let mut header = call.header.statement;
+    assert!(call.header.is_genuine(&party.network), "a header is not signed");
+    assert_eq!(Batch::of(header.batch.first_page, &call.bytes).ok(), Some(header.batch));
+    match party.when(works).await {
+        Conduct::Lying => header.batch.hash.0[0] ^= 1,
+        _ => party.world.send_modify(|world| {
+            world.masked.insert(header.batch.hash, call.bytes);
+            world.commit(party.key, header);
+        }),
+    }
+    // Only verifiers follow the chain of commitments, and these read it off the world.
+    let (parent, commitment) = (ChainHash::START, Commitment(party.key.0));
+    let committed = Committed { header: header.hash(), parent, commitment };
+    Ok(Signed::new(committed, &party.network, &party.secret))
+}
+
+async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Open, NodeError> {
+    if party.conduct().await == Conduct::Evasive {
+        return Err(NodeError::Disk);
+    }
+    let nodes = party.world.borrow().sectors[&lock.statement.lane.sector].nodes.clone();
     let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
-    let masked = Masked {
-        replica: ReplicaId { sector: call.sector, number: seat as u32 },
-        placed: PlacedBatch { segment: call.segment, batch },
-        pad,
-        commitment: Commitment(party.key.0),
-        expires: Tick(0).after(Masked::MAX_LIFE_TICKS),
-    };
-    Ok(Signed::new(masked, &party.network, &party.secret))
+    Ok(Open { lock, seat: seat as u8, openings: Vec::new() })
 }
 
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
+use protocol::calls::lanes::{Commit, EndOfLane, Open, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
     SectorList, SectorsOf, Time,
@@ -89,6 +90,24 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             seat.party.lag_behind_liars().await;
             let verdict = seat.party.when(|world| world.saved_batch(asked)).await;
             Some(verdict.map(|saved| seat.endorse(saved)))
+        })
+        .route::<Commit>(|seat: Seat, _, Commit(batches)| async move {
+            let last = batches.last().expect("the relay sends some").header.statement;
+            Ok(seat.endorse(seat.party.when(|world| world.locked(last.lane, last.index)).await))
+        })
+        .route::<Open>(|Seat { party, .. }, _, open: Open| async move {
+            let protocol::Locked { lane, chain, .. } = open.lock.statement;
+            party.world.send_modify(|world| {
+                let node = world.sectors[&lane.sector].nodes[usize::from(open.seat)].key;
+                world.opened.entry((lane, chain.batches - 1)).or_default().insert(node);
+            });
+            Ok(())
+        })
+        .route::<TermsOf>(|Seat { party, .. }, _, TermsOf(lane)| async move {
+            Some(party.honestly(|world| world.terms_of(lane)).await)
+        })
+        .route::<EndOfLane>(|Seat { party, .. }, _, EndOfLane(lane)| async move {
+            Some(party.when(|world| world.end_of(lane)).await)
         })
         .route::<BatchesOf>(|Seat { party, .. }, _, asked: BatchesOf| async move {
             Some(party.honestly(|world| world.batches_of(asked.sector, asked.segment)).await)

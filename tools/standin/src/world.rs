@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
 use protocol::{
-    Action, Committee, Contents, Credits, Effect, Form, Genesis, LeaseId, Peer, Profile, PublicKey,
-    REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo,
+    Action, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer, Profile,
+    PublicKey, REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo,
     SegmentSet, Signed, Tick, Transaction, TransactionId, Window,
 };
+
+use crate::lanes::Lane;
 
 /// How a verifier or a node behaves.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -20,7 +22,7 @@ pub enum Conduct {
     Paused,
     /// A node that answers at once, and never finishes a mask.
     Dawdling,
-    /// A node that signs for a batch, and never lets verifiers check it.
+    /// A node that signs for a batch, and never answers its first challenge.
     Evasive,
     /// A node that takes appends, and serves no reads.
     Hoarding,
@@ -50,9 +52,13 @@ pub struct World {
     pub window: Window,
     /// It moves only when a test moves it.
     pub tick: Tick,
-    /// While it is, no transaction applies and no append is saved.
+    /// While it is, no transaction applies.
     pub halted: bool,
-    /// While it does, the check of a batch that fills its segment never ends.
+    /// While it does, nodes cannot reach the verifiers.
+    pub needs_relay: bool,
+    /// The nodes that have answered the first challenge of each batch, by its lane and index.
+    pub(crate) opened: HashMap<(LaneId, u32), BTreeSet<PublicKey>>,
+    /// While it does, a batch that fills its segment is never locked.
     pub stalls_full_batches: bool,
     pub(crate) refuses_full_batches: bool,
     /// How many pads every node has free.
@@ -89,11 +95,8 @@ pub struct Sector {
     pub segments: Vec<Bytes>,
     /// Those of each segment.
     pub batches: Vec<Vec<Batch>>,
-    /// Whether the last segment may get more.
-    pub(crate) is_filling: bool,
-    /// Whether the check of a batch has stalled.
-    pub(crate) is_checking: bool,
-    pub(crate) ends: Window,
+    pub(crate) lane: Option<Lane>,
+    pub ends: Window,
     pub(crate) roots: Vec<DataRoot>,
 }
 
@@ -110,6 +113,8 @@ impl World {
             window: Window(0),
             tick: Tick(0),
             halted: false,
+            needs_relay: false,
+            opened: HashMap::new(),
             stalls_full_batches: false,
             refuses_full_batches: false,
             free_pads: genesis.profile.max_pads,
@@ -201,10 +206,8 @@ impl World {
     fn apply(&mut self, author: PublicKey, action: &Action) -> Result<Effect, Rejection> {
         match action {
             Action::OpenSector { term_windows } => return self.open(author, *term_windows),
-            Action::AppendBatch(masked) => return self.append_batch(masked),
-            &Action::CompleteSegment { sector, segment } => {
-                return self.complete_segment(sector, segment);
-            }
+            &Action::OpenLane { lane, .. } => return self.open_lane(lane),
+            &Action::Freeze(lane) => self.close_lane(lane),
             Action::CloseSector(id) => {
                 self.sectors.get_mut(id).ok_or(Rejection::NotFound)?.open = false;
             }
@@ -232,8 +235,7 @@ impl World {
             open: true,
             segments: Vec::new(),
             batches: Vec::new(),
-            is_filling: false,
-            is_checking: false,
+            lane: None,
             ends,
             roots: Vec::new(),
         };

@@ -3,56 +3,48 @@
 
 mod calls;
 mod packing;
+mod sending;
 
 use std::collections::HashMap;
-use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use client::{Network, NoAnswer, ReadError, Reader};
+use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, lock};
 use futures::future;
-use net::Progress;
-use proof::{Batch, DataRoot, Layout, PAGE_BYTES};
+use proof::{DataRoot, PAGE_BYTES};
+use protocol::calls::lanes::TermsOf;
 use protocol::calls::question::BalanceOf;
 use protocol::calls::tails::TailsOf;
-use protocol::{
-    Action, Credits, Masked, Peer, Piece, Place, PlacedBatch, REPLICAS, Record, SectorId, Signed,
-};
+use protocol::{Action, Credits, LaneId, LeaseId, Peer, Piece, REPLICAS, Record};
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::calls::Claim;
 pub(super) use self::packing::Placement;
 use self::packing::{End, QueuedUpload, QueuedUploads, UnfiledRecord};
+use self::sending::{Attempt, SharedLane};
 use super::SaveError;
-use super::batch::{
-    BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef, SavedBatch,
-};
+use super::batch::{BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef};
 use super::budget::Reservation;
-use super::contents::SectorContents;
-use super::metrics::{Metrics, StageTimes};
+use super::duplicates::NoteDuplicates;
+use super::metrics::Metrics;
 use super::planner::{
-    AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
-    Upload, Verdict,
+    AttemptId, BatchId, Command, Content, Event, MAX_SLICES, Planner, SMALL_BYTES, Upload,
 };
-use super::sealed::find_sealed;
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often the planner hears how far a batch has got: at first, and once it has been long on its way.
-const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
-const LONG_BATCH_BYTES: usize = 4 << 20;
 const REVIEW_INTERVAL_SLOTS: u32 = 3;
 
 pub(super) struct Driver {
     network: Network,
-    layout: Layout,
     reader: Reader,
     keys: Arc<Keys>,
     metrics: Arc<Metrics>,
-    claim: OnceLock<Claim>,
+    tenure: OnceLock<(Option<LeaseId>, Claim)>,
+    pub(super) note_duplicates: OnceLock<NoteDuplicates>,
     started: Instant,
     state: Mutex<State>,
     has_news: Notify,
@@ -62,10 +54,8 @@ struct State {
     planner: Planner,
     uploads: QueuedUploads,
     batches: HashMap<BatchId, Flight>,
-    /// Of each sector that the planner has. Only one append to a sector is undecided at a time.
-    contents: HashMap<SectorId, Arc<SectorContents>>,
-    /// The attempts that wait for their nodes, and when each began.
-    masking: HashMap<AttemptId, (AbortHandle, Instant)>,
+    lanes: HashMap<LaneId, Arc<SharedLane>>,
+    attempts: HashMap<AttemptId, AbortHandle>,
 }
 
 /// A batch that is neither saved nor refused.
@@ -73,7 +63,7 @@ struct Flight {
     status: Arc<BatchStatus>,
     packed: Arc<SetOnce<Ciphertext>>,
     first_sent: Instant,
-    is_resent: bool,
+    first_lane: Option<LaneId>,
 }
 
 /// Whose an upload is, and how it is to be treated. See [`Upload`].
@@ -98,16 +88,16 @@ impl Driver {
             planner: Planner::new(profile),
             uploads: QueuedUploads::default(),
             batches: HashMap::new(),
-            contents: HashMap::new(),
-            masking: HashMap::new(),
+            lanes: HashMap::new(),
+            attempts: HashMap::new(),
         };
         let driver = Arc::new(Self {
-            layout: Layout::new(profile.segment_bytes()).expect("the profile has been checked"),
             network,
             reader,
             keys,
             metrics,
-            claim: OnceLock::new(),
+            tenure: OnceLock::new(),
+            note_duplicates: OnceLock::new(),
             started: Instant::now(),
             state: Mutex::new(state),
             has_news: Notify::new(),
@@ -122,8 +112,8 @@ impl Driver {
         driver
     }
 
-    pub(super) fn open_sectors(&self, claim: Claim) {
-        _ = self.claim.set(claim);
+    pub(super) fn open_sectors(&self, lease: Option<LeaseId>, claim: Claim) {
+        _ = self.tenure.set((lease, claim));
         self.tell(Event::MayOpenSectors);
     }
 
@@ -195,9 +185,9 @@ impl Driver {
         filing.await.unwrap_or(Err(SaveError::Refused))
     }
 
-    /// Sends no more batches to a segment that is about to be completed, where they would be rejected.
-    pub(super) fn stop_filling(&self, sector: SectorId, segment: u32) {
-        self.tell(Event::Completing { sector, segment });
+    /// Has a lane closed once its batches have their receipts. Says whether this gateway fills it.
+    pub(super) fn close_lane(&self, lane: LaneId) -> bool {
+        lock(&self.state).planner.close_lane(lane)
     }
 
     fn add(&self, sender: Sender, content: Content, queued: QueuedUpload) {
@@ -247,10 +237,17 @@ impl Driver {
             Command::CloseSector(sector) => {
                 tasks.spawn(async move { calls::close_sector(&driver.network, sector).await });
             }
-            Command::CompleteSegment { sector, segment } => {
-                // If this fails, the segment is complete already, or will be within half a window.
-                let action = Action::CompleteSegment { sector, segment };
-                tasks.spawn(async move { _ = driver.network.submit(action).await });
+            Command::OpenLane { lane, nodes } => _ = tasks.spawn(driver.run_lane(lane, *nodes)),
+            Command::PayRent(lane) => {
+                tasks.spawn(async move {
+                    _ = calls::insist(&driver.network, driver.opening(lane)).await
+                });
+            }
+            Command::Freeze(lane) => {
+                state.lanes.get(&lane).inspect(|shared| _ = shared.frozen.set(()));
+                tasks.spawn(async move {
+                    _ = calls::insist(&driver.network, Action::Freeze(lane)).await
+                });
             }
             Command::Pack { batch, pages, slices } => {
                 let unpacked = state.uploads.gather(pages, &slices);
@@ -263,30 +260,25 @@ impl Driver {
                     status: unpacked.status(),
                     packed: packed.clone(),
                     first_sent: Instant::now(),
-                    is_resent: false,
+                    first_lane: None,
                 };
                 state.batches.insert(batch, flight);
                 tasks
                     .spawn(async move { _ = packed.set(unpacked.pack(driver.keys.clone()).await) });
             }
-            Command::Mask { attempt, batch, to } => {
+            Command::Send { attempt: id, batch, to, relay_after } => {
                 let flight = state.batches.get_mut(&batch).expect("it has been packed");
-                if std::mem::replace(&mut flight.is_resent, true) {
+                let first_lane = *flight.first_lane.get_or_insert(to.lane);
+                if first_lane != to.lane {
                     self.metrics.moved_batches.inc();
                 }
-                let task = tasks.spawn(driver.mask(attempt, flight.packed.clone(), to));
-                state.masking.insert(attempt, (task, Instant::now()));
-            }
-            Command::Append { attempt, batch, masked } => {
-                let (_, sent) = state.masking.remove(&attempt).expect("it has been masked");
-                let sector = masked[0].statement.replica.sector;
-                let before = state.contents.get(&sector).cloned().unwrap_or_default();
-                tasks.spawn(driver.append(attempt, batch, masked, sent, before));
+                let (packed, lane) =
+                    (flight.packed.clone(), state.lanes.entry(to.lane).or_default().clone());
+                let attempt = Attempt { id, batch, packed, to: *to, lane, first_lane, relay_after };
+                state.attempts.insert(id, tasks.spawn(driver.send(attempt)));
             }
             Command::Cancel(attempt) => {
-                if let Some((task, _)) = state.masking.remove(&attempt) {
-                    task.abort();
-                }
+                _ = state.attempts.remove(&attempt).inspect(AbortHandle::abort)
             }
             Command::RefuseBatch(batch, error) => {
                 tracing::warn!(%error, "giving up on a batch");
@@ -312,132 +304,27 @@ impl Driver {
     }
 
     async fn open_sector(self: Arc<Self>) {
-        let claim = self.claim.get().expect("it is set before sectors may be opened");
+        let (_, claim) = self.tenure.get().expect("it is set before sectors may be opened");
         self.tell(calls::open_sector(&self.network, &self.reader, claim).await);
     }
 
-    async fn mask(
-        self: Arc<Self>,
-        attempt: AttemptId,
-        packed: Arc<SetOnce<Ciphertext>>,
-        to: Box<Destination>,
-    ) {
-        let Ciphertext { bytes, hash, .. } = packed.wait().await;
-        let pages = (bytes.len() / PAGE_BYTES) as u32;
-        let batch = Batch { first_page: to.first_page, pages, hash: *hash };
-        let placed = PlacedBatch { segment: to.segment, batch };
-        let requests = calls::mask_requests(&to, bytes);
-        let on_seat = async |seat| {
-            let progress = Progress::default();
-            let masking = calls::mask(&self.network, &to, seat, placed, &requests[seat], &progress);
-            let answer = tokio::select! {
-                answer = masking => answer,
-                never = self.report_progress(attempt, seat, &progress) => match never {},
-            };
-            self.tell(Event::Masked { attempt, seat, answer });
-        };
-        future::join_all((0..REPLICAS).map(on_seat)).await;
+    fn opening(&self, lane: LaneId) -> Action {
+        Action::OpenLane { lane, lease: self.tenure.get().and_then(|(lease, _)| *lease) }
     }
 
-    async fn report_progress(
-        &self,
-        attempt: AttemptId,
-        seat: usize,
-        progress: &Progress,
-    ) -> Infallible {
-        let began = Instant::now();
-        let mut reported_bytes = 0;
-        loop {
-            sleep(began.elapsed().clamp(PROGRESS_INTERVALS[0], PROGRESS_INTERVALS[1])).await;
-            let sent_bytes = progress.sent_bytes();
-            if std::mem::replace(&mut reported_bytes, sent_bytes) < sent_bytes {
-                // The next poll is soon enough for this.
-                lock(&self.state)
-                    .planner
-                    .handle(Event::Sent { attempt, seat, sent_bytes }, self.now());
-            }
+    /// Opens a lane, and follows it until it has closed.
+    async fn run_lane(self: Arc<Self>, lane: LaneId, nodes: [Peer; REPLICAS]) {
+        let opened = calls::insist(&self.network, self.opening(lane)).await;
+        self.tell(Event::LaneOpened(lane, opened));
+        if let Err(reason) = opened {
+            return tracing::debug!(sector = %lane.sector, %reason, "cannot open a lane");
         }
-    }
-
-    async fn append(
-        self: Arc<Self>,
-        attempt: AttemptId,
-        batch: BatchId,
-        masked: Box<[Signed<Masked>; REPLICAS]>,
-        sent: Instant,
-        before: Arc<SectorContents>,
-    ) {
-        let Masked { replica, placed, .. } = masked[0].statement;
-        let (sector, masked_at) = (replica.sector, Instant::now());
-        let ordered = OnceLock::new();
-        let note_ordered = || {
-            _ = ordered.set(Instant::now());
-            self.tell(Event::Ordered(attempt));
-        };
-        let outcome = match calls::append(&self.network, masked, note_ordered).await {
-            Ok((certificate, checked)) => {
-                let (place, certificate) = (Place::of_batch(sector, placed), Arc::new(certificate));
-                Ok((SavedBatch { place, certificate, stages: None }, Some(checked)))
-            }
-            Err(Verdict::Forgotten) => {
-                self.look_for_forgotten(sector, &before, placed).await.map(|saved| (saved, None))
-            }
-            Err(verdict) => Err(verdict),
-        };
-        drop(before);
-        let (mut saved, checked) = match outcome {
-            Ok(saved) => saved,
-            Err(verdict) => {
-                tracing::info!(%sector, ?verdict, "a batch must go elsewhere");
-                return self.tell(Event::Decided(attempt, verdict));
-            }
-        };
-        let flight = {
-            let mut state = lock(&self.state);
-            Arc::make_mut(state.contents.entry(sector).or_default()).push(&self.layout, placed);
-            state.batches.remove(&batch)
-        };
-        self.tell(Event::Decided(attempt, Verdict::Saved));
-        self.metrics.saved_batches.inc();
-        self.metrics.saved_bytes.inc_by(placed.batch.size_bytes() as u64);
-        let Some(flight) = flight else { return };
-        saved.stages = checked.map(|checked| {
-            StageTimes([
-                ("waiting", flight.first_sent),
-                ("moving", sent),
-                ("mask", masked_at),
-                ("ordered", ordered.get().map_or(checked, |ordered| checked.min(*ordered))),
-                ("checked", checked),
-                ("certified", Instant::now()),
-            ])
-        });
-        if let Some(stages) = saved.stages.filter(|_| placed.batch.size_bytes() > LONG_BATCH_BYTES)
-        {
-            self.metrics.long_batch(flight.first_sent, stages);
-        }
-        _ = flight.status.outcome.set(Ok(saved));
-    }
-
-    /// Learns whether a batch was saved, once the ledger no longer lists it. A second copy would be one
-    /// that the catalogue does not know of, and could outlast the file's deletion.
-    async fn look_for_forgotten(
-        &self,
-        sector: SectorId,
-        before: &SectorContents,
-        placed: PlacedBatch,
-    ) -> Result<SavedBatch, Verdict> {
-        loop {
-            match find_sealed(&self.network, &self.layout, sector, before, placed).await {
-                Ok(saved) => return saved.ok_or(Verdict::Refused),
-                Err(_) if matches!(self.reader.locate(sector).await, Err(ReadError::Gone(_))) => {
-                    return Err(Verdict::Forgotten);
-                }
-                Err(error) => {
-                    tracing::warn!(%sector, %error, "cannot tell yet if a batch was saved")
-                }
-            }
-            sleep(self.network.genesis().profile.slot()).await;
-        }
+        calls::announce_lane(&self.network, lane, nodes);
+        let shared = lock(&self.state).lanes.entry(lane).or_default().clone();
+        _ = shared.terms.set(calls::answer(&self.network, &TermsOf(lane)).await);
+        let kept = calls::kept_batches(&self.network, lane).await;
+        self.tell(Event::LaneClosed { lane, kept });
+        lock(&self.state).lanes.remove(&lane);
     }
 
     async fn read_ledger(self: Arc<Self>) -> Result<(), NoAnswer> {
@@ -457,15 +344,10 @@ impl Driver {
         Ok(())
     }
 
-    /// The ledger closes a sector on any fault, and we would rather not learn that from an append.
+    /// The ledger closes a sector on any fault, and we would rather not learn that from a batch.
     async fn review_sectors(self: Arc<Self>) -> Result<(), NoAnswer> {
-        let sectors = {
-            let State { planner, contents, .. } = &mut *lock(&self.state);
-            let open =
-                HashMap::<_, _>::from_iter(planner.sectors().map(|(id, it)| (id, it.clone())));
-            contents.retain(|id, _| open.contains_key(id));
-            open
-        };
+        let sectors =
+            Vec::from_iter(lock(&self.state).planner.sectors().map(|(id, it)| (id, it.clone())));
         let review = async |(sector, nodes)| {
             let found = calls::nodes_and_seal(&self.reader, sector).await.map(|(nodes, _)| nodes);
             if found.as_ref() != Some(&nodes) {

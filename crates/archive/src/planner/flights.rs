@@ -1,49 +1,45 @@
 //! Batches, from when they are packed until they are saved or refused.
 //!
-//! ```text
-//! unsent --> masking, on one sector or hedged on several --> appending, on one --> saved
-//!    ^                  |                                         |
-//!    +---- all failed --+------------ rejected or refused --------+
-//! ```
-//!
-//! A node's signature reserves nothing, so a slow sector can be left at any time before the append.
-//! After that only the ledger can say that the batch is not saved there. A batch is therefore
-//! refused only while it is unsent.
+//! A batch that has been sent to a lane may be saved there until that lane closes without it. It may
+//! go to another lane at once, but it is refused only when no lane has it or may yet keep it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proof::PAGE_BYTES;
 use protocol::calls::node::NodeError;
-use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, Signed};
+use protocol::{LaneId, Peer, Profile, PublicKey, REPLICAS, Tick};
 
 use super::depth::Depth;
-use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
+use super::lanes::{Class, Need};
+use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure};
 use super::nodes::{Offence, Pads};
-use super::sectors::{Class, Need, Sectors};
-use super::spacing::Typical;
-use super::transfer::{Check, Delivery, Transfer};
+use super::sectors::Sectors;
+use super::transfer::{Delivery, Transfer};
 use crate::SaveError;
 
 /// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
 const MAX_FAILURES: u32 = 32;
-/// The most sectors that mask one batch at a time.
+/// The most lanes that mask one batch at a time.
 const MAX_HEDGES: usize = 3;
-/// A step is late when it has taken this many times as long as is typical, and then some.
+/// Each kept copy is paid for. With this many, a batch waits for one to be sealed and so certified.
+const MAX_KEPT: usize = 3;
+/// A lane takes no more while this much is on its way to its nodes, since the next would wait for it.
+const MAX_UNMASKED_BYTES: usize = 2 << 20;
+/// Masking is late when it has taken this many times as long as is typical, and then some.
 const LATE_FACTOR: u32 = 3;
 const MASK_SLACK: Duration = Duration::from_millis(200);
-/// Closing a sector costs a fee and the rest of a segment, and the ledger refuses a node that misses
-/// its first challenge anyway. So an append whose nodes still answer gets much longer.
-const APPEND_SLACK: Duration = Duration::from_secs(5);
 /// In bytes a second. A slower step is taken for a stall unless [others are slow too](super::transfer).
 const SLOW_RATE: f64 = 4e6;
 const FIRST_GUESS: Duration = Duration::from_millis(200);
 /// A node that has taken bytes this lately is still being sent its batch. TCP may pause for as long
 /// on a full link.
 const MOVING: Duration = Duration::from_secs(3);
+const RELAY_SLACK: Duration = Duration::from_millis(100);
 
 pub(super) struct Flights {
     batches: BTreeMap<BatchId, Batch>,
+    /// Those of one lane are in the lane's order. One may outlast its batch, which another has saved.
     attempts: BTreeMap<AttemptId, Attempt>,
     next_attempt: u64,
     /// For shared batches of small files, for those of medium files, and for all others.
@@ -51,56 +47,70 @@ pub(super) struct Flights {
     depth: Depth,
     delivery: Delivery,
     watched_at: Duration,
+    /// A batch that has no receipt so many ticks after it was masked has missed its first challenge.
+    challenge_ticks: u32,
 }
 
 /// A batch that is packed.
 pub(super) struct Batch {
-    pub(super) need: Need,
-    /// Whether it is one tenant's backlog, which fills a new segment.
-    pub(super) is_backlog: bool,
+    pub(super) shape: Shape,
     /// When its oldest upload was added.
     pub(super) since: Duration,
     pub(super) is_patient: bool,
     pub(super) history: History,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub(super) need: Need,
+    /// Whether it is one tenant's backlog, which fills a new segment.
+    pub(super) is_backlog: bool,
+}
+
 /// What has come of a batch's attempts.
 #[derive(Default)]
 pub(super) struct History {
+    /// Those that may yet give it a receipt.
+    attempts: Vec<AttemptId>,
     failures: u32,
-    /// The ledger has forgotten one, so the batch must never be refused.
-    may_be_saved: bool,
-    /// One was given up because its check had stalled.
-    has_stalled: bool,
+    /// A lane has kept it or may have, so it must never be refused.
+    may_be_kept: bool,
 }
 
 struct Attempt {
     batch: BatchId,
+    shape: Shape,
     to: Destination,
     began: Duration,
     /// Whether a full link has held it up.
     is_congested: bool,
+    /// Whether its lane has closed.
+    is_closed: bool,
     phase: Phase,
 }
 
 enum Phase {
-    Masking {
-        signatures: Box<[Option<Signed<Masked>>; REPLICAS]>,
-        transfer: Transfer,
-        is_late: bool,
-    },
-    Appending {
-        pads: [PadId; REPLICAS],
-        ordered: Option<Duration>,
-        check: Check,
-        is_closing: bool,
-    },
+    Masking(Masking),
+    /// All three nodes had signed by this tick.
+    Certifying(Option<Tick>),
+    /// Its lane is frozen, and has not closed yet.
+    Abandoned,
+    /// Its lane has closed with it.
+    Kept,
+}
+
+struct Masking {
+    has_signed: [bool; REPLICAS],
+    transfer: Transfer,
+    /// Nodes sign in the lane's order. This is when the batch last had to wait for another.
+    first_since: Duration,
+    is_late: bool,
 }
 
 #[derive(Clone, Copy)]
 struct Timing {
-    mask: Typical,
-    whole: Typical,
+    mask: Duration,
+    whole: Duration,
 }
 
 /// What a step changes besides the batches.
@@ -108,19 +118,20 @@ pub(super) struct Context<'a> {
     pub(super) sectors: &'a mut Sectors,
     pub(super) commands: &'a mut Vec<Command>,
     pub(super) now: Duration,
+    pub(super) tick: Option<Tick>,
 }
 
 impl Flights {
-    pub(super) fn new(segment_bytes: usize) -> Self {
-        let timing = Timing { mask: Typical::new(FIRST_GUESS), whole: Typical::new(FIRST_GUESS) };
+    pub(super) fn new(profile: &Profile) -> Self {
         Self {
             batches: BTreeMap::new(),
             attempts: BTreeMap::new(),
             next_attempt: 0,
-            timings: [timing; 3],
-            depth: Depth::new(segment_bytes),
+            timings: [Timing { mask: FIRST_GUESS, whole: FIRST_GUESS }; 3],
+            depth: Depth::new(profile.segment_bytes()),
             delivery: Delivery::default(),
             watched_at: Duration::ZERO,
+            challenge_ticks: profile.deadline_ms.div_ceil(profile.slot_ms) + 1,
         }
     }
 
@@ -130,72 +141,85 @@ impl Flights {
 
     /// How long a shared batch of this class typically takes, from sending to its certificate.
     pub(super) fn typical(&self, class: Class) -> Duration {
-        self.timings[timing_index(class, false)].whole.get()
+        self.timings[timing_index(class, false)].whole
     }
 
-    /// The shared batches of a class, apart from late ones, which should not hold up the next
-    /// unless the next would wait for the same link.
-    pub(super) fn shared(&self, class: Class, now: Duration) -> usize {
-        let is_counted = |(id, batch): &(&BatchId, &Batch)| {
-            let is_late = |it: &Attempt| {
-                it.began + self.typical(class) * LATE_FACTOR < now && !it.waits_for_link()
-            };
-            batch.need.class == class && !batch.is_backlog && !self.attempts_at(**id).any(is_late)
-        };
-        self.batches.iter().filter(is_counted).count()
+    /// How many shared batches of a class are on their way, and how many of their bytes are not yet
+    /// masked. Late ones do not count, since they should not hold up the next.
+    pub(super) fn shared(&self, class: Class) -> (usize, usize) {
+        let shared = self
+            .attempts
+            .values()
+            .filter(|it| it.shape.need.class == class && !it.shape.is_backlog && it.is_promising());
+        shared.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.unmasked_bytes()))
     }
 
     pub(super) fn backlogs(&self) -> usize {
-        self.batches.values().filter(|batch| batch.is_backlog).count()
+        self.batches.values().filter(|batch| batch.shape.is_backlog).count()
     }
 
     pub(super) fn backlog_limit(&self) -> usize {
         self.depth.batches()
     }
 
-    pub(super) fn may_add_backlog(&self) -> bool {
-        self.backlogs() < self.backlog_limit()
+    /// The lanes in which some batch has no receipt yet.
+    pub(super) fn lanes_in_use(&self) -> BTreeSet<LaneId> {
+        self.attempts.values().map(|attempt| attempt.to.lane).collect()
+    }
+
+    /// The lanes in which a new batch would wait for earlier ones.
+    pub(super) fn held_up_lanes(&self) -> BTreeSet<LaneId> {
+        let (mut unmasked, mut held_up) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+        for attempt in self.attempts.values() {
+            let bytes = unmasked.entry(attempt.to.lane).or_default();
+            *bytes += attempt.unmasked_bytes();
+            if *bytes >= MAX_UNMASKED_BYTES || !attempt.is_promising() {
+                held_up.insert(attempt.to.lane);
+            }
+        }
+        held_up
     }
 
     /// Takes charge of a new batch, and sends it.
     pub(super) fn launch(&mut self, id: BatchId, batch: Batch, to: Destination, cx: &mut Context) {
         self.batches.insert(id, batch);
-        self.mask(id, to, cx);
+        self.send(id, to, cx);
     }
 
-    /// Sends again each batch that is unsent, or whose nodes are all late. Returns what the unsent
-    /// ones need that found no sector.
+    /// Sends again each batch that has no promising attempt. Returns what those need that found no lane.
     pub(super) fn resend(&mut self, cx: &mut Context) -> Vec<Pads> {
+        let is_stranded = |batch: &Batch| {
+            let kept = self.attempts_at(batch).filter(|it| matches!(it.phase, Phase::Kept));
+            !self.attempts_at(batch).any(Attempt::is_promising)
+                && kept.count() < MAX_KEPT
+                && (batch.history.failures < MAX_FAILURES || batch.history.may_be_kept)
+        };
+        let stranded = self.batches.iter().filter(|(_, batch)| is_stranded(batch));
         let mut unmet = Vec::new();
-        for id in Vec::from_iter(self.batches.keys().copied()) {
-            let is_late = |it: &Attempt| matches!(it.phase, Phase::Masking { is_late: true, .. });
-            if !self.attempts_at(id).all(is_late) {
-                continue;
-            }
-            let need = self.batches[&id].need;
-            let under_way = self.attempts.iter().filter(|(_, attempt)| attempt.batch == id);
-            let under_way = Vec::from_iter(under_way.map(|(attempt, _)| *attempt));
-            // A second copy for a node that is still taking the first would only halve its speed.
-            let barred = Vec::from_iter(self.attempts_at(id).flat_map(|it| it.receivers(cx.now)));
-            match cx.sectors.pick(need, &barred, cx.now) {
+        for id in Vec::from_iter(stranded.map(|(id, _)| *id)) {
+            let batch = &self.batches[&id];
+            let late = self.attempts_at(batch).filter(|it| matches!(it.phase, Phase::Masking(_)));
+            let late = Vec::from_iter(late);
+            // A second copy is paid for, so it must avoid the nodes that hold up the first. For one that
+            // is still taking the first, it would also halve the speed.
+            let barred = Vec::from_iter(late.iter().flat_map(|it| it.unsigned_nodes()));
+            match cx.sectors.pick(batch.shape.need, &self.held_up_lanes(), &barred, cx.now) {
                 Some(to) => {
-                    if under_way.len() >= MAX_HEDGES {
-                        self.abandon(under_way[0], cx);
+                    if late.len() >= MAX_HEDGES {
+                        self.abandon(late[0].to.lane, cx);
                     }
-                    self.mask(id, to, cx);
+                    self.send(id, to, cx);
                 }
-                None if under_way.is_empty() => unmet.push(need.pads),
+                None if late.is_empty() => unmet.push(batch.shape.need.pads),
                 None => {}
             }
         }
         unmet
     }
 
-    /// Notes which nodes are late to mask, leaves the sectors that have a node down, and forces a
-    /// verdict on appends that are stuck.
+    /// Notes which nodes are late to mask, and freezes the lanes that have a node down or a batch
+    /// that has missed its first challenge.
     pub(super) fn watch(&mut self, cx: &mut Context) {
-        let trusts_probes = cx.sectors.nodes.most_are_up(cx.now);
-        let delays = self.probe_delays();
         let passed = cx.now - std::mem::replace(&mut self.watched_at, cx.now);
         let streams = self.streams();
         let drain_time = self.delivery.drain_time(self.unsigned_sizes(), cx.now);
@@ -203,76 +227,88 @@ impl Flights {
             transfer.share_time(passed, streams);
             transfer.drain_time = transfer.drain_time.max(drain_time);
         }
-        let receivers =
-            BTreeSet::from_iter(self.attempts.values().flat_map(|it| it.receivers(cx.now)));
-        for id in Vec::from_iter(self.attempts.keys().copied()) {
-            let Some(Attempt { batch, to, began, is_congested, phase }) =
-                self.attempts.get_mut(&id)
-            else {
-                continue;
-            };
-            let Some(batch) = self.batches.get_mut(batch) else { continue };
-            let timing = self.timings[batch.timing_index()];
-            let is_down = |node: &Peer| {
-                cx.sectors.nodes.is_down_despite(&node.key, delays[&node.key], cx.now)
-                    && !receivers.contains(&node.key)
-            };
-            let is_down = trusts_probes && to.nodes.iter().any(is_down);
-            let waits_for_link = match phase {
-                Phase::Masking { .. } if is_down => {
-                    self.abandon(id, cx);
-                    continue;
-                }
-                Phase::Masking { signatures, transfer, is_late: is_late @ false } => {
-                    let allowed =
-                        batch.allowance(timing.mask, MASK_SLACK) + transfer.time_in_buffers();
-                    let since = cx.now.checked_sub(allowed).filter(|since| *since >= *began);
-                    let is_behind = |seat: &usize| {
-                        signatures[*seat].is_none()
-                            && since.is_some_and(|since| transfer.is_behind(*seat, since))
-                    };
-                    let seats = Vec::from_iter((0..REPLICAS).filter(is_behind));
-                    *is_late = !seats.is_empty();
-                    if *is_late {
-                        let trouble = match signatures.iter().any(Option::is_some) {
-                            true => "a node lags far behind another",
-                            false => "masking has taken several times as long as usual",
-                        };
-                        cx.blame(to, seats, Offence::Delay, trouble);
+        let down = self.down_nodes(cx);
+        // By lane, whether the first batch that is not yet masked is late.
+        let (mut firsts, mut failed) = (BTreeMap::new(), BTreeSet::new());
+        for Attempt { batch, shape, to, began, is_congested, phase, .. } in
+            self.attempts.values_mut()
+        {
+            match phase {
+                Phase::Abandoned | Phase::Kept => {}
+                _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),
+                // The ledger's clock stands still while the verifiers do, and no lane would do better.
+                Phase::Certifying(tick) => {
+                    let has_missed = cx.tick > tick.map(|tick| tick.after(self.challenge_ticks));
+                    if has_missed && failed.insert(to.lane) {
+                        cx.blame(to, 0..REPLICAS, Offence::Stall, "a first challenge was missed");
                     }
-                    !*is_late
-                        && transfer.streams() > 0
-                        && self.depth.is_exceeded_by(cx.now - *began)
                 }
-                Phase::Appending { ordered, check, is_closing: is_closing @ false, .. } => {
-                    let usual = batch.allowance(timing.whole, APPEND_SLACK);
-                    let allowed = check.allowance(usual, batch.history.has_stalled);
-                    *is_closing = is_down || ordered.is_some_and(|at| at + allowed <= cx.now);
-                    if *is_closing {
-                        cx.sectors.remove(to.sector);
-                        cx.commands.push(Command::CloseSector(to.sector));
-                    }
-                    if *is_closing && !is_down {
-                        cx.blame(to, 0..REPLICAS, Offence::Stall, "the check has stalled");
-                        batch.history.has_stalled = true;
-                    }
-                    !*is_closing && ordered.is_some_and(|at| at + usual <= cx.now)
+                Phase::Masking(masking) if firsts.contains_key(&to.lane) => {
+                    (masking.is_late, masking.first_since) = (firsts[&to.lane], cx.now);
                 }
-                Phase::Masking { .. } | Phase::Appending { .. } => false,
-            };
-            if waits_for_link && !std::mem::replace(is_congested, true) && batch.is_backlog {
-                self.depth.congested();
+                Phase::Masking(masking) => {
+                    let batch = self.batches.get(batch);
+                    // It grows with each failure, so that a network that is only slow gets there.
+                    let slack = (MASK_SLACK + shape.slow_transfer())
+                        * (1 + batch.map_or(0, |it| it.history.failures));
+                    let allowed = self.timings[shape.timing_index()].mask * LATE_FACTOR + slack;
+                    let seats = masking.seats_behind(allowed, cx.now);
+                    if !seats.is_empty() && !std::mem::replace(&mut masking.is_late, true) {
+                        cx.blame(to, seats, Offence::Delay, "a node is late to mask a batch");
+                    }
+                    if masking.is_late && batch.is_none() {
+                        let seats = (0..REPLICAS).filter(|seat| !masking.has_signed[*seat]);
+                        cx.blame(to, seats, Offence::Stall, "another lane has saved its batch");
+                        failed.insert(to.lane);
+                    }
+                    firsts.insert(to.lane, masking.is_late);
+                    let waits_for_link = !masking.is_late
+                        && masking.transfer.streams() > 0
+                        && self.depth.is_exceeded_by(cx.now - *began);
+                    if waits_for_link && !std::mem::replace(is_congested, true) && shape.is_backlog
+                    {
+                        self.depth.congested();
+                    }
+                }
             }
         }
+        failed.into_iter().for_each(|lane| self.abandon(lane, cx));
+        let late = self.attempts.values().filter(|attempt| !attempt.is_promising());
+        cx.sectors.nodes.laggards = late.flat_map(Attempt::unsigned_nodes).collect();
+    }
+
+    /// The nodes in use that are down. A probe may be late behind a long batch, so that is allowed for.
+    fn down_nodes(&self, cx: &Context) -> BTreeSet<PublicKey> {
+        let (nodes, mut delays) = (&cx.sectors.nodes, BTreeMap::<_, Duration>::new());
+        if !nodes.most_are_up(cx.now) {
+            return BTreeSet::new();
+        }
+        for Attempt { shape, to, phase, .. } in self.attempts.values() {
+            let is_short = shape.need.class == Class::Small && !shape.is_backlog;
+            for (seat, Peer { key, .. }) in to.nodes.iter().enumerate() {
+                let delay = match phase {
+                    Phase::Masking(it)
+                        if it.transfer.is_moving(seat, cx.now.saturating_sub(MOVING)) =>
+                    {
+                        Duration::MAX
+                    }
+                    _ if is_short => Duration::ZERO,
+                    _ => shape.slow_transfer(),
+                };
+                delays.entry(*key).and_modify(|it| *it = delay.max(*it)).or_insert(delay);
+            }
+        }
+        delays.retain(|key, delay| {
+            *delay < Duration::MAX && nodes.is_down_despite(key, *delay, cx.now)
+        });
+        delays.into_keys().collect()
     }
 
     /// Notes how much of a batch has left for one node.
     pub(super) fn sent(&mut self, id: AttemptId, seat: usize, sent_bytes: usize, now: Duration) {
         let streams = self.streams();
-        if let Some(Attempt { phase: Phase::Masking { transfer, .. }, .. }) =
-            self.attempts.get_mut(&id)
-        {
-            let new_bytes = transfer.advance(seat, sent_bytes, now);
+        if let Some(Attempt { phase: Phase::Masking(masking), .. }) = self.attempts.get_mut(&id) {
+            let new_bytes = masking.transfer.advance(seat, sent_bytes, now);
             self.transfers().for_each(|transfer| transfer.share_bytes(new_bytes, streams));
         }
     }
@@ -284,61 +320,26 @@ impl Flights {
 
     /// The size of each copy of a batch that its node has not signed for.
     fn unsigned_sizes(&self) -> impl Iterator<Item = usize> {
-        self.attempts.values().flat_map(|attempt| {
-            let unsigned = match &attempt.phase {
-                Phase::Masking { signatures, .. } => {
-                    signatures.iter().filter(|it| it.is_none()).count()
-                }
-                Phase::Appending { .. } => 0,
-            };
-            std::iter::repeat_n(self.batches[&attempt.batch].size_bytes(), unsigned)
-        })
+        self.attempts.values().flat_map(|it| it.unsigned_nodes().map(|_| it.shape.size_bytes()))
     }
 
     fn transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
         self.attempts.values_mut().filter_map(|attempt| match &mut attempt.phase {
-            Phase::Masking { transfer, .. } => Some(transfer),
-            Phase::Appending { .. } => None,
+            Phase::Masking(masking) => Some(&mut masking.transfer),
+            _ => None,
         })
     }
 
-    /// The checks under way, with when each was ordered and the size of its batch.
-    fn checks(&mut self) -> impl Iterator<Item = (&mut Check, Duration, usize)> {
-        self.attempts.values_mut().filter_map(|attempt| match &mut attempt.phase {
-            Phase::Appending { ordered, check, .. } => {
-                Some((check, (*ordered)?, self.batches[&attempt.batch].size_bytes()))
-            }
-            Phase::Masking { .. } => None,
-        })
-    }
-
-    /// How late each busy node's probe may be, since its link carries long batches and their checks.
-    fn probe_delays(&self) -> BTreeMap<PublicKey, Duration> {
-        let mut delays = BTreeMap::<_, Duration>::new();
-        for attempt in self.attempts.values() {
-            let batch = &self.batches[&attempt.batch];
-            let is_short = batch.need.class == Class::Small && !batch.is_backlog;
-            let transfer = if is_short { Duration::ZERO } else { batch.slow_transfer() };
-            for node in &attempt.to.nodes {
-                let delay = delays.entry(node.key).or_default();
-                *delay = transfer.max(*delay);
-            }
-        }
-        delays
-    }
-
-    /// Refuses the unsent batches that `chosen` picks, unless they may be saved already.
+    /// Refuses the batches that `chosen` picks, unless a lane has kept them or may yet.
     pub(super) fn refuse(
         &mut self,
         error: SaveError,
         chosen: impl Fn(&Batch) -> bool,
         commands: &mut Vec<Command>,
     ) {
-        let is_refused = |id: &BatchId, batch: &mut Batch| {
-            let is_unsent = self.attempts.values().all(|attempt| attempt.batch != *id);
-            is_unsent && !batch.history.may_be_saved && chosen(batch)
-        };
-        let refused = self.batches.extract_if(.., is_refused);
+        let refused = self.batches.extract_if(.., |_, batch| {
+            batch.history.attempts.is_empty() && !batch.history.may_be_kept && chosen(batch)
+        });
         commands.extend(refused.map(|(id, _)| Command::RefuseBatch(id, error)));
     }
 
@@ -350,199 +351,198 @@ impl Flights {
         &mut self,
         id: AttemptId,
         seat: usize,
-        answer: Result<Signed<Masked>, MaskFailure>,
+        answer: Result<(), MaskFailure>,
         cx: &mut Context,
     ) {
-        if let Ok(signed) = &answer {
-            self.delivery.signed(signed.statement.placed.batch.size_bytes(), cx.now);
+        if answer.is_ok() {
             self.sent(id, seat, usize::MAX, cx.now);
         }
-        let Some(Attempt { to, began, phase: Phase::Masking { signatures, transfer, .. }, .. }) =
-            self.attempts.get_mut(&id)
-        else {
+        let Some(Attempt { shape, to, began, phase, .. }) = self.attempts.get_mut(&id) else {
             return;
         };
-        let node = to.nodes[seat].key;
+        let Phase::Masking(masking) = phase else { return };
+        let (lane, node) = (to.lane, to.nodes[seat].key);
         match answer {
-            Ok(signed) => {
-                signatures[seat] = Some(signed);
-                transfer.first_signed_in.get_or_insert(cx.now - *began);
-                let all: Vec<_> = signatures.iter().flatten().cloned().collect();
-                if let Ok(masked) = all.try_into() {
-                    self.append(id, masked, cx);
+            Ok(()) => {
+                self.delivery.signed(shape.size_bytes(), cx.now);
+                masking.has_signed[seat] = true;
+                masking.transfer.first_signed_in.get_or_insert(cx.now - *began);
+                if masking.has_signed == [true; REPLICAS] {
+                    observe(&mut self.timings[shape.timing_index()].mask, cx.now - *began);
+                    *phase = Phase::Certifying(cx.tick);
                 }
                 return;
             }
-            Err(MaskFailure::Declined(NodeError::NoPad)) if to.pads.is_none() => {
-                cx.sectors.found_no_pad(to.sector, node);
-            }
-            // The node has lost the segment's pad, or has heard that the segment is complete.
-            Err(MaskFailure::Declined(NodeError::NoPad | NodeError::Invalid))
-                if to.pads.is_some() =>
-            {
-                cx.sectors.stop_filling(to.sector, to.segment);
-            }
+            Err(MaskFailure::Declined(NodeError::NoPad)) => cx.sectors.nodes.found_no_pad(node),
             Err(failure) => {
-                if matches!(failure, MaskFailure::NoAnswer) {
+                if failure == MaskFailure::NoAnswer {
                     cx.sectors.nodes.doubt(node);
                 }
                 cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch");
             }
         }
-        self.abandon(id, cx);
+        self.abandon(lane, cx);
     }
 
-    pub(super) fn ordered(&mut self, id: AttemptId, now: Duration) {
-        if let Some(Attempt { phase: Phase::Appending { ordered, .. }, .. }) =
-            self.attempts.get_mut(&id)
-        {
-            ordered.get_or_insert(now);
-        }
-        // Fetches share a link equally, so a long batch delays a short one by no more than the short one's length.
-        let sizes = Vec::from_iter(self.checks().map(|(_, _, size_bytes)| size_bytes));
-        for (check, _, size_bytes) in self.checks() {
-            let rival_bytes = sizes.iter().map(|other| size_bytes.min(*other)).sum();
-            check.rival_bytes = check.rival_bytes.max(rival_bytes);
+    pub(super) fn unopened(&mut self, id: AttemptId, seat: usize, cx: &mut Context) {
+        if let Some(Attempt { to, phase: Phase::Certifying(_), .. }) = self.attempts.get(&id) {
+            cx.blame(to, [seat], Offence::Stall, "a node did not answer its first challenge");
+            self.abandon(to.lane, cx);
         }
     }
 
-    pub(super) fn decided(&mut self, id: AttemptId, verdict: Verdict, cx: &mut Context) {
-        let Some(&Attempt { phase: Phase::Appending { pads, ordered, is_closing, .. }, .. }) =
-            self.attempts.get(&id)
+    pub(super) fn saved(&mut self, id: AttemptId, cx: &mut Context) {
+        let Some(Attempt { batch, shape, to, began, is_congested, phase, .. }) =
+            self.forget(id, cx)
         else {
             return;
         };
-        let Some(Attempt { batch: batch_id, to, began, is_congested, .. }) =
-            self.attempts.remove(&id)
-        else {
-            return;
-        };
-        let Some(mut batch) = self.batches.remove(&batch_id) else { return };
-        match verdict {
-            Verdict::Saved => {
-                self.timings[batch.timing_index()].whole.observe(cx.now - began);
-                if batch.is_backlog && !is_congested {
-                    self.depth.saved(cx.now - began, self.backlogs() + 1);
-                }
-                let ordered = ordered.unwrap_or(cx.now);
-                for (check, at, size_bytes) in self.checks() {
-                    if at <= ordered && size_bytes <= 2 * batch.size_bytes() {
-                        check.overtaken_in = check.overtaken_in.max(Some(cx.now - ordered));
+        if matches!(phase, Phase::Masking(_) | Phase::Certifying(_)) {
+            to.nodes.iter().for_each(|node| cx.sectors.nodes.forgive(node.key));
+            observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);
+            if shape.is_backlog && !is_congested {
+                self.depth.saved(cx.now - began, self.backlogs());
+            }
+        }
+        // Its other attempts go on in lanes that work, since later batches there follow them.
+        for other in self.batches.remove(&batch).into_iter().flat_map(|it| it.history.attempts) {
+            if matches!(self.attempts[&other].phase, Phase::Abandoned | Phase::Kept) {
+                self.forget(other, cx);
+            }
+        }
+    }
+
+    /// For an attempt whose segment was sealed so long ago that it can have no receipt.
+    pub(super) fn forgotten(&mut self, id: AttemptId, cx: &mut Context) {
+        if let Some(Attempt { batch, .. }) = self.forget(id, cx) {
+            self.batches.entry(batch).and_modify(|batch| batch.history.may_be_kept = true);
+        }
+    }
+
+    pub(super) fn lane_closed(&mut self, lane: LaneId, kept: u32, cx: &mut Context) {
+        let mut over = Vec::new();
+        for (id, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.to.lane == lane) {
+            match self.batches.get_mut(&attempt.batch) {
+                Some(batch) if attempt.to.index < kept => {
+                    batch.history.may_be_kept = true;
+                    // A last batch closes its lane, and its receipt may be only a moment behind.
+                    if !attempt.is_promising() {
+                        attempt.phase = Phase::Kept;
                     }
                 }
-                return cx.sectors.saved(&to, batch.need, pads, began);
-            }
-            Verdict::Rejected(Rejection::Unaffordable { .. }) if !batch.history.may_be_saved => {
-                cx.sectors.release(to.sector);
-                return cx
-                    .commands
-                    .push(Command::RefuseBatch(batch_id, SaveError::TooLittleCredit));
-            }
-            Verdict::Rejected(Rejection::Misplaced | Rejection::PadUnavailable)
-                if to.pads.is_some() =>
-            {
-                cx.sectors.stop_filling(to.sector, to.segment);
-                cx.sectors.release(to.sector);
-            }
-            Verdict::Rejected(
-                Rejection::PadUnavailable | Rejection::Busy | Rejection::Unaffordable { .. },
-            ) => cx.sectors.failed(to.sector, cx.now),
-            Verdict::Rejected(_) | Verdict::Refused | Verdict::Forgotten => {
-                batch.history.may_be_saved |= verdict == Verdict::Forgotten;
-                if !is_closing && verdict != Verdict::Rejected(Rejection::Closed) {
-                    cx.blame(&to, 0..REPLICAS, Offence::Delay, "the ledger did not save a batch");
-                }
-                if cx.sectors.remove(to.sector) {
-                    cx.commands.push(Command::CloseSector(to.sector));
+                batch => {
+                    let is_counted = matches!(attempt.phase, Phase::Abandoned);
+                    batch.into_iter().for_each(|it| it.history.failures += u32::from(!is_counted));
+                    over.push(*id);
                 }
             }
         }
-        batch.history.failures += 1;
-        self.batches.insert(batch_id, batch);
+        over.into_iter().for_each(|id| _ = self.forget(id, cx));
+        cx.sectors.lane_closed(lane, kept == 0);
+        let closed = self.attempts.values_mut().filter(|it| it.to.lane == lane);
+        closed.for_each(|attempt| attempt.is_closed = true);
     }
 
-    fn mask(&mut self, batch: BatchId, to: Destination, cx: &mut Context) {
+    fn send(&mut self, id: BatchId, mut to: Destination, cx: &mut Context) {
         let attempt = AttemptId(self.next_attempt);
         self.next_attempt += 1;
-        cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
-        let transfer = Transfer::new(self.batches[&batch].size_bytes(), cx.now);
-        let phase = Phase::Masking { signatures: Box::default(), transfer, is_late: false };
-        self.attempts
-            .insert(attempt, Attempt { batch, to, began: cx.now, is_congested: false, phase });
+        let Batch { shape, history, .. } = self.batches.get_mut(&id).expect("it is in flight");
+        history.attempts.push(attempt);
+        to.is_last = cx.sectors.occupy(&to, shape.need, cx.now);
+        let relay_after = self.timings[0].whole + RELAY_SLACK;
+        cx.commands.push(Command::Send {
+            attempt,
+            batch: id,
+            to: Box::new(to.clone()),
+            relay_after,
+        });
+        let phase = Phase::Masking(Masking {
+            has_signed: [false; REPLICAS],
+            transfer: Transfer::new(shape.size_bytes(), cx.now),
+            first_since: cx.now,
+            is_late: false,
+        });
+        let (shape, began) = (*shape, cx.now);
+        let sent =
+            Attempt { batch: id, shape, to, began, is_congested: false, is_closed: false, phase };
+        self.attempts.insert(attempt, sent);
     }
 
-    /// Goes on with the first attempt to have all its signatures, and drops the batch's others.
-    fn append(&mut self, id: AttemptId, masked: [Signed<Masked>; REPLICAS], cx: &mut Context) {
-        let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        let pads = masked.each_ref().map(|signed| signed.statement.pad);
-        attempt.phase =
-            Phase::Appending { pads, ordered: None, check: Check::default(), is_closing: false };
-        let batch = attempt.batch;
-        self.timings[self.batches[&batch].timing_index()].mask.observe(cx.now - attempt.began);
-        cx.commands.push(Command::Append { attempt: id, batch, masked: Box::new(masked) });
-
-        let is_rival = |other: &AttemptId, it: &mut Attempt| it.batch == batch && *other != id;
-        for (other, Attempt { to, phase, .. }) in self.attempts.extract_if(.., is_rival) {
-            cx.commands.push(Command::Cancel(other));
-            match phase {
-                Phase::Masking { is_late: true, .. } => cx.sectors.failed(to.sector, cx.now),
-                _ => cx.sectors.release(to.sector),
+    /// Freezes a lane. No batch can pass one that has failed, so all of them go elsewhere.
+    fn abandon(&mut self, lane: LaneId, cx: &mut Context) {
+        cx.sectors.freeze(lane, cx.commands);
+        let mut over = Vec::new();
+        for (id, attempt) in self.attempts.iter_mut().filter(|(_, it)| it.to.lane == lane) {
+            attempt.phase = if attempt.is_closed { Phase::Kept } else { Phase::Abandoned };
+            match self.batches.get_mut(&attempt.batch) {
+                Some(batch) => batch.history.failures += 1,
+                None => over.push(*id),
             }
         }
+        over.into_iter().for_each(|id| _ = self.forget(id, cx));
     }
 
-    /// Gives up an attempt that has not been appended.
-    fn abandon(&mut self, id: AttemptId, cx: &mut Context) {
-        let Some(attempt) = self.attempts.remove(&id) else { return };
+    fn forget(&mut self, id: AttemptId, cx: &mut Context) -> Option<Attempt> {
+        let attempt = self.attempts.remove(&id)?;
         cx.commands.push(Command::Cancel(id));
-        cx.sectors.failed(attempt.to.sector, cx.now);
-        self.batches.entry(attempt.batch).and_modify(|batch| batch.history.failures += 1);
+        self.batches
+            .entry(attempt.batch)
+            .and_modify(|it| it.history.attempts.retain(|it| *it != id));
+        Some(attempt)
     }
 
-    fn attempts_at(&self, batch: BatchId) -> impl Iterator<Item = &Attempt> {
-        self.attempts.values().filter(move |attempt| attempt.batch == batch)
+    fn attempts_at(&self, batch: &Batch) -> impl Iterator<Item = &Attempt> {
+        batch.history.attempts.iter().map(|id| &self.attempts[id])
     }
 }
 
 impl Attempt {
-    /// The nodes that are in the middle of taking the batch.
-    fn receivers(&self, now: Duration) -> impl Iterator<Item = PublicKey> {
-        let is_moving = move |seat: &usize| match &self.phase {
-            Phase::Masking { transfer, .. } => {
-                transfer.is_moving(*seat, now.saturating_sub(MOVING))
-            }
-            Phase::Appending { .. } => false,
-        };
-        (0..REPLICAS).filter(is_moving).map(|seat| self.to.nodes[seat].key)
+    /// Whether it is likely to give a receipt as soon as another would.
+    fn is_promising(&self) -> bool {
+        matches!(self.phase, Phase::Masking(Masking { is_late: false, .. }) | Phase::Certifying(_))
     }
 
-    /// Whether it is slow only because a link is, which no other batch could avoid.
-    fn waits_for_link(&self) -> bool {
-        match self.phase {
-            Phase::Masking { is_late, .. } => !is_late,
-            Phase::Appending { is_closing, .. } => !is_closing && self.is_congested,
-        }
+    fn unmasked_bytes(&self) -> usize {
+        if matches!(self.phase, Phase::Masking(_)) { self.shape.size_bytes() } else { 0 }
+    }
+
+    /// The nodes whose signatures it waits for.
+    fn unsigned_nodes(&self) -> impl Iterator<Item = PublicKey> {
+        let waits =
+            |seat: &usize| matches!(&self.phase, Phase::Masking(it) if !it.has_signed[*seat]);
+        (0..REPLICAS).filter(waits).map(|seat| self.to.nodes[seat].key)
     }
 }
 
-impl Batch {
-    fn size_bytes(&self) -> usize {
+impl Masking {
+    fn seats_behind(&self, allowed: Duration, now: Duration) -> Vec<usize> {
+        let since = now.checked_sub(allowed + self.transfer.time_in_buffers());
+        let Some(since) = since.filter(|since| *since >= self.first_since) else {
+            return Vec::new();
+        };
+        let is_behind =
+            |seat: &usize| !self.has_signed[*seat] && self.transfer.is_behind(*seat, since);
+        (0..REPLICAS).filter(is_behind).collect()
+    }
+}
+
+impl Shape {
+    fn size_bytes(self) -> usize {
         self.need.pages as usize * PAGE_BYTES
     }
 
-    fn timing_index(&self) -> usize {
+    fn timing_index(self) -> usize {
         timing_index(self.need.class, self.is_backlog)
     }
 
-    /// How long a step may take. It grows with each failure, so that a network that is only slow
-    /// gets there in the end.
-    fn allowance(&self, typical: Typical, slack: Duration) -> Duration {
-        typical.get() * LATE_FACTOR + (slack + self.slow_transfer()) * (1 + self.history.failures)
-    }
-
-    fn slow_transfer(&self) -> Duration {
+    fn slow_transfer(self) -> Duration {
         Duration::from_secs_f64(self.size_bytes() as f64 / SLOW_RATE)
     }
+}
+
+/// Updates a moving average, which one stall does not throw far off.
+fn observe(typical: &mut Duration, took: Duration) {
+    *typical = (*typical * 7 + took.min(*typical * 4 + Duration::from_millis(40))) / 8;
 }
 
 fn timing_index(class: Class, is_backlog: bool) -> usize {
@@ -564,6 +564,6 @@ impl Context<'_> {
         let suspects = Vec::from_iter(seats.into_iter().map(|seat| to.nodes[seat].key));
         suspects.iter().for_each(|node| self.sectors.nodes.blame(*node, offence, self.now));
         let suspects = Vec::from_iter(suspects.iter().map(ToString::to_string)).join(" ");
-        tracing::info!(sector = %to.sector, suspects, trouble, "a sector has held up a batch");
+        tracing::info!(sector = %to.lane.sector, suspects, trouble, "a sector has held up a batch");
     }
 }

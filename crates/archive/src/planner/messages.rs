@@ -1,9 +1,9 @@
 //! What the planner is told, and what it asks for.
 
+use std::time::Duration;
+
 use protocol::calls::node::NodeError;
-use protocol::{
-    Credits, Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, SectorId, Signed, Tick,
-};
+use protocol::{Credits, LaneId, Peer, PublicKey, REPLICAS, Rejection, SectorId, Tick};
 
 use crate::SaveError;
 
@@ -68,16 +68,16 @@ pub struct Slice {
 /// Where a batch is to go.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Destination {
-    /// The sector.
-    pub sector: SectorId,
+    /// The lane.
+    pub lane: LaneId,
     /// Its nodes, in the order of their seats.
     pub nodes: [Peer; REPLICAS],
-    /// The segment's index.
-    pub segment: u32,
-    /// Where the batch starts in it.
+    /// How many batches have been sent to it before.
+    pub index: u32,
+    /// Where the batch starts.
     pub first_page: u32,
-    /// The pads that are lent to the segment, unless this is its first batch.
-    pub pads: Option<[PadId; REPLICAS]>,
+    /// Whether it closes the lane.
+    pub is_last: bool,
 }
 
 /// What the planner wants done. None of these may block it.
@@ -90,17 +90,20 @@ pub enum Command {
     OpenSector,
     /// Close a sector, however long that takes.
     CloseSector(SectorId),
-    /// Tell the ledger that a segment will get no more batches, so that its pads are freed sooner.
-    CompleteSegment { sector: SectorId, segment: u32 },
+    /// Open a lane, and answer with [`Event::LaneOpened`]. If it opens, tell its nodes, and answer
+    /// with [`Event::LaneClosed`] in the end.
+    OpenLane { lane: LaneId, nodes: Box<[Peer; REPLICAS]> },
+    /// Keep an unused lane open for longer.
+    PayRent(LaneId),
+    /// Stop sending bytes to a lane, and have it closed, however long that takes.
+    Freeze(LaneId),
     /// Make a batch of so many pages out of these slices.
     Pack { batch: BatchId, pages: u32, slices: Vec<Slice> },
     /// Send a batch to three nodes, and answer for each with [`Event::Sent`] while its bytes leave,
-    /// and then with [`Event::Masked`].
-    Mask { attempt: AttemptId, batch: BatchId, to: Box<Destination> },
-    /// Submit the append and ask for its certificate. Answer with [`Event::Ordered`] if the ledger
-    /// takes it or may have, and in the end with [`Event::Decided`].
-    Append { attempt: AttemptId, batch: BatchId, masked: Box<[Signed<Masked>; REPLICAS]> },
-    /// The planner has lost interest in the answers to a [`Command::Mask`].
+    /// and then with [`Event::Masked`]. Relay for them if there is no receipt so long after that.
+    /// Answer with [`Event::Saved`] whenever there is one, even if the lane has closed.
+    Send { attempt: AttemptId, batch: BatchId, to: Box<Destination>, relay_after: Duration },
+    /// The planner has lost interest in the answers to a [`Command::Send`].
     Cancel(AttemptId),
     /// A batch is not saved, and never will be.
     RefuseBatch(BatchId, SaveError),
@@ -128,16 +131,20 @@ pub enum Event {
     NotOpened { too_few_nodes: bool },
     /// A sector is closed, or its nodes have changed.
     SectorLost(SectorId),
-    /// A segment is being completed early, so it takes no more batches.
-    Completing { sector: SectorId, segment: u32 },
+    /// The ledger's answer to a [`Command::OpenLane`].
+    LaneOpened(LaneId, Result<(), Rejection>),
+    /// A lane has closed with its first so many batches. It is `u32::MAX` if nobody knows any more.
+    LaneClosed { lane: LaneId, kept: u32 },
     /// How many bytes of a batch have left for one node so far.
     Sent { attempt: AttemptId, seat: usize, sent_bytes: usize },
     /// One node's answer. A signature has been checked against the request.
-    Masked { attempt: AttemptId, seat: usize, answer: Result<Box<Signed<Masked>>, MaskFailure> },
-    /// The ledger has begun to check an append, or nobody knows whether it has.
-    Ordered(AttemptId),
-    /// The ledger's last word on an append.
-    Decided(AttemptId, Verdict),
+    Masked { attempt: AttemptId, seat: usize, answer: Result<(), MaskFailure> },
+    /// The relay got no good answer from one node to the first challenge.
+    Unopened { attempt: AttemptId, seat: usize },
+    /// The batch has its receipt.
+    Saved(AttemptId),
+    /// The ledger no longer knows whether it kept the batch.
+    Forgotten(AttemptId),
 }
 
 /// Why a node did not sign for a batch.
@@ -147,17 +154,4 @@ pub enum MaskFailure {
     Declined(NodeError),
     /// The call failed, or the signature was for something else.
     NoAnswer,
-}
-
-/// How an append ended.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    /// The batch has its certificate, and the planner is done with it.
-    Saved,
-    /// The transaction changed nothing.
-    Rejected(Rejection),
-    /// The batch is not saved in that place, and never will be.
-    Refused,
-    /// The ledger no longer knows, so the batch may be saved.
-    Forgotten,
 }

@@ -1,39 +1,39 @@
-//! Every decision in saving batches: what goes into the next one, which sector and place it gets,
+//! Every decision in saving batches: what goes into the next one, which lane and place it gets,
 //! and when to open, leave, retry or refuse.
 //!
 //! The planner does no I/O and holds no bytes. It is given [`Upload`]s and [`Event`]s, and
 //! [`Planner::poll`] returns [`Command`]s. Time is an argument, counted from any fixed moment.
 //!
-//! Whatever is waiting leaves as one *shared* batch, which follows the last in a segment that is
-//! being filled. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
+//! Whatever is waiting leaves as one *shared* batch, which follows the last in a lane without waiting
+//! for its receipt. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
 //! of which fills a new segment. That is how a large file travels, and most of a burst.
 
 mod depth;
 mod flights;
+mod lanes;
 mod messages;
 mod nodes;
 mod queue;
 mod sectors;
 mod shares;
-mod spacing;
 mod transfer;
 
 use std::time::Duration;
 
 use proof::PAGE_BYTES;
-use protocol::{Credits, Peer, Profile, REPLICAS, SectorId, Tick};
+use protocol::{Credits, LaneId, Peer, Profile, REPLICAS, SectorId, Tick};
 
-use self::flights::{Batch, Context, Flights, History};
+use self::flights::{Batch, Context, Flights, History, Shape};
+use self::lanes::{Class, Need};
 pub use self::messages::{
     AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Pressure, Slice, Upload,
-    UploadId, Verdict,
+    UploadId,
 };
 use self::nodes::{Offence, Pads};
 pub use self::queue::MAX_SLICES;
 use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
-use self::sectors::{Class, Need, Sectors, segment_life};
+use self::sectors::Sectors;
 use self::shares::Shares;
-use self::spacing::Spacing;
 use super::SaveError;
 use super::directory::FOOTER_BYTES;
 
@@ -46,6 +46,14 @@ pub const MAX_WAIT_FOR_PADS: Duration = Duration::from_secs(2);
 const MEDIUM_BATCH_BYTES: usize = 2 << 20;
 /// A batch that would leave fewer pages than this is padded, so that its segment is complete.
 const MIN_ROOM_PAGES: u32 = (MIN_CUT_BYTES + FOOTER_BYTES).div_ceil(PAGE_BYTES) as u32;
+/// Each batch costs the verifiers the same however short it is, and leaves half a page empty. So short
+/// ones leave no more often than this, and only so many in the time that one takes.
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+const SHORT_BATCHES_IN_FLIGHT: u32 = 10;
+/// The most shared batches of one class that wait for receipts.
+const MAX_SHARED_BATCHES: usize = 64;
+/// How many batches' worth of one class may be on the way to nodes. More would only queue for the link.
+const MAX_UNMASKED_BATCHES: usize = 16;
 /// How often timeouts are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -55,8 +63,8 @@ pub struct Planner {
     append_ticks: u32,
     /// By [`Class`].
     queues: [Queue; 4],
-    /// For the shared batches of the first three classes.
-    spacings: [Spacing; 3],
+    /// When each class last sent a shared batch.
+    last_sent: [Duration; 4],
     shares: Shares,
     sectors: Sectors,
     flights: Flights,
@@ -107,15 +115,14 @@ impl Planner {
     /// A planner with no sectors. It opens none before [`Event::MayOpenSectors`].
     pub fn new(profile: &Profile) -> Self {
         let segment_bytes = profile.segment_bytes();
-        let spacing = |batch_bytes| Spacing::new(batch_bytes, segment_bytes, segment_life(profile));
         Self {
             segment_bytes,
             append_ticks: profile.append_ticks,
             queues: Default::default(),
-            spacings: [SMALL_BYTES, MEDIUM_BATCH_BYTES, segment_bytes].map(spacing),
+            last_sent: Default::default(),
             shares: Shares::new(profile.window()),
             sectors: Sectors::new(profile, shared_pages(segment_bytes)),
-            flights: Flights::new(segment_bytes),
+            flights: Flights::new(profile),
             commands: Vec::new(),
             next_upload: 0,
             next_batch: 0,
@@ -139,10 +146,6 @@ impl Planner {
             Content::Piece(size) if size > SMALL_BYTES => (Class::Medium, size),
             Content::Piece(size) | Content::Record(size) => (Class::Small, size),
         };
-        // A heavy load of bulk pieces leaves in backlog batches, and needs no more shared segments.
-        if matches!(class, Class::Small | Class::Medium) {
-            self.spacings[class as usize].offered(size_bytes, now);
-        }
         self.shares.offered(&upload.tenant, size_bytes, now);
         self.queues[class as usize].push(id, upload, now);
         id
@@ -151,7 +154,7 @@ impl Planner {
     /// Takes in what has happened. Call [`Planner::poll`] afterwards.
     pub fn handle(&mut self, event: Event, now: Duration) {
         let Self { sectors, commands, flights, .. } = self;
-        let cx = &mut Context { sectors, commands, now };
+        let cx = &mut Context { sectors, commands, now, tick: self.tick };
         match event {
             Event::MayOpenSectors => cx.sectors.allow_opening(now),
             Event::Ledger { balance, tick } => {
@@ -163,17 +166,22 @@ impl Planner {
             Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
             Event::Opened { sector, nodes, seal } => cx.sectors.opened(sector, *nodes, seal),
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
-            Event::SectorLost(sector) => _ = cx.sectors.remove(sector),
-            Event::Completing { sector, segment } => cx.sectors.stop_filling(sector, segment),
+            Event::SectorLost(sector) => _ = cx.sectors.open.remove(&sector),
+            Event::LaneOpened(lane, outcome) => cx.sectors.lane_opened(lane, outcome, now),
+            Event::LaneClosed { lane, kept } => flights.lane_closed(lane, kept, cx),
             Event::Sent { attempt, seat, sent_bytes } => {
                 flights.sent(attempt, seat, sent_bytes, now)
             }
-            Event::Masked { attempt, seat, answer } => {
-                flights.masked(attempt, seat, answer.map(|signed| *signed), cx);
-            }
-            Event::Ordered(attempt) => flights.ordered(attempt, now),
-            Event::Decided(attempt, verdict) => flights.decided(attempt, verdict, cx),
+            Event::Masked { attempt, seat, answer } => flights.masked(attempt, seat, answer, cx),
+            Event::Unopened { attempt, seat } => flights.unopened(attempt, seat, cx),
+            Event::Saved(attempt) => flights.saved(attempt, cx),
+            Event::Forgotten(attempt) => flights.forgotten(attempt, cx),
         }
+    }
+
+    /// Has a lane closed as soon as its batches have their receipts. Says whether it is ours to close.
+    pub fn close_lane(&mut self, lane: LaneId) -> bool {
+        self.sectors.stop_filling(lane)
     }
 
     /// Decides what to do now. Call it again after any input, and by [`Planner::next_poll`].
@@ -187,12 +195,23 @@ impl Planner {
             self.refuse_all(error);
         }
 
-        let cx = &mut Context { sectors: &mut self.sectors, commands: &mut self.commands, now };
+        let cx = &mut Context {
+            sectors: &mut self.sectors,
+            commands: &mut self.commands,
+            now,
+            tick: self.tick,
+        };
         self.flights.watch(cx);
         self.flights.refuse_hopeless(cx.commands);
         let mut unmet = self.flights.resend(cx);
         unmet.extend(self.send_new_batches(now));
         self.shed(!unmet.is_empty(), now);
+
+        self.sectors.tend_lanes(&self.flights.lanes_in_use(), &mut self.commands, now);
+        let waiting_bytes: usize = self.queues.iter().map(Queue::waiting_bytes).sum();
+        let room = self.flights.backlog_limit().saturating_sub(self.flights.backlogs());
+        let waiting = unmet.len().max(room.min(waiting_bytes / self.segment_bytes));
+        self.commands.extend(std::iter::from_fn(|| self.sectors.begin_lane(waiting, now)));
 
         let wanted_pads = unmet.into_iter().find(|pads| self.sectors.lack(*pads, now));
         while self.sectors.begin_opening(wanted_pads, now) {
@@ -281,15 +300,16 @@ impl Planner {
             return Offer::NothingDue;
         };
         let (least_bytes, pads) = match source {
-            Source::Backlog(_) if !self.flights.may_add_backlog() => return Offer::NothingDue,
-            Source::Backlog(_) if self.sectors.is_short_of_spares(now) => return Offer::NothingDue,
+            Source::Backlog(_) if self.flights.backlogs() >= self.flights.backlog_limit() => {
+                return Offer::NothingDue;
+            }
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
             Source::Shared(_) if !self.is_due(class, now) => return Offer::NothingDue,
             Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
             Source::Shared(_) => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
         };
         let need = Need { class, pages: least_bytes.div_ceil(PAGE_BYTES) as u32, pads };
-        match self.sectors.pick(need, &[], now) {
+        match self.sectors.pick(need, &self.flights.held_up_lanes(), &[], now) {
             Some(to) => self.send(source, &tenants, need, to, now),
             None => return Offer::Blocked(pads),
         }
@@ -301,7 +321,7 @@ impl Planner {
             Source::Backlog(class) => {
                 self.queues[class as usize].tenants(|waiting| waiting >= self.segment_bytes)
             }
-            Source::Shared(Class::Small) if self.sectors.lack(Pads::Unreserved, now) => {
+            Source::Shared(Class::Small) if self.sectors.is_down_to_reserve(now) => {
                 &self.queues[Class::Small as usize].tenants(|_| true)
                     - &self.barred_from_reserve(now)
             }
@@ -316,12 +336,29 @@ impl Planner {
     }
 
     fn is_due(&mut self, class: Class, now: Duration) -> bool {
-        let in_flight = self.flights.shared(class, now);
-        let due = self.spacings[class as usize].due(in_flight, self.flights.typical(class), now);
-        if let Some(later) = due.filter(|due| *due > now) {
-            self.next_poll = self.next_poll.min(later);
+        let ((batches, unmasked_bytes), batch_bytes) =
+            (self.flights.shared(class), self.batch_bytes(class));
+        let most_bytes = MAX_UNMASKED_BATCHES * batch_bytes.min(MEDIUM_BATCH_BYTES);
+        if batches >= MAX_SHARED_BATCHES || unmasked_bytes >= most_bytes {
+            return false;
         }
-        due.is_some_and(|due| due <= now)
+        let interval = MIN_INTERVAL.max(self.flights.typical(class) / SHORT_BATCHES_IN_FLIGHT);
+        let due = self.last_sent[class as usize] + interval;
+        let is_long_enough = self.queues[class as usize].waiting_bytes() >= batch_bytes;
+        let is_due = batches == 0 || is_long_enough || due <= now;
+        if !is_due {
+            self.next_poll = self.next_poll.min(due);
+        }
+        is_due
+    }
+
+    /// The size at which a shared batch is long enough.
+    fn batch_bytes(&self, class: Class) -> usize {
+        self.segment_bytes.min(match class {
+            Class::Small => SMALL_BYTES,
+            Class::Medium => MEDIUM_BATCH_BYTES,
+            Class::Bulk | Class::Full => self.segment_bytes,
+        })
     }
 
     /// Fills a batch for the place that it has been given, and sends it there.
@@ -339,10 +376,7 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(class) => {
-                let waiting_bytes = self.queues[class as usize].waiting_bytes();
-                self.spacings[class as usize].enough_bytes(waiting_bytes)
-            }
+            Source::Shared(class) => self.batch_bytes(class),
             Source::Backlog(_) => room_bytes,
         };
         let load = self.queues[need.class as usize].take(among, room_bytes, enough_bytes);
@@ -351,20 +385,27 @@ impl Planner {
             pages = room_pages;
         }
         if let Source::Shared(class) = source {
-            self.spacings[class as usize].sent(now);
+            self.last_sent[class as usize] = now;
         }
 
         let id = BatchId(self.next_batch);
         self.next_batch += 1;
         self.commands.push(Command::Pack { batch: id, pages, slices: load.slices });
         let batch = Batch {
-            need: Need { pages, ..need },
-            is_backlog: matches!(source, Source::Backlog(_)),
+            shape: Shape {
+                need: Need { pages, ..need },
+                is_backlog: matches!(source, Source::Backlog(_)),
+            },
             since: load.since,
             is_patient: load.is_patient,
             history: History::default(),
         };
-        let cx = &mut Context { sectors: &mut self.sectors, commands: &mut self.commands, now };
+        let cx = &mut Context {
+            sectors: &mut self.sectors,
+            commands: &mut self.commands,
+            now,
+            tick: self.tick,
+        };
         self.flights.launch(id, batch, to, cx);
     }
 
@@ -383,7 +424,7 @@ impl Planner {
             let shed = queue.shed(&starved, cutoff).into_iter();
             self.commands.extend(shed.map(|id| Command::RefuseUpload(id, SaveError::Busy)));
             let is_starved = |batch: &Batch| {
-                let lacks_pads = has_no_pads || batch.need.pads == Pads::Unreserved;
+                let lacks_pads = has_no_pads || batch.shape.need.pads == Pads::Unreserved;
                 lacks_pads && !batch.is_patient && batch.since <= cutoff
             };
             self.flights.refuse(SaveError::Busy, is_starved, &mut self.commands);
@@ -398,9 +439,7 @@ impl Planner {
             self.refuse_all(if is_short { SaveError::Busy } else { SaveError::Refused });
         } else if is_short && has_stalled(self.append_ticks / 8) {
             // The missing pads may be lent to our own unfinished segments, for up to half a window.
-            let unfinished = self.sectors.stop_all_filling().into_iter();
-            let complete = |(sector, segment)| Command::CompleteSegment { sector, segment };
-            self.commands.extend(unfinished.map(complete));
+            self.sectors.stop_all_filling();
         }
     }
 

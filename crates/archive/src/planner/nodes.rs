@@ -2,7 +2,7 @@
 //! and which have lately held up a batch. The ledger cannot punish that, since it cannot tell what
 //! they were sent, so their sectors are used last.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use protocol::{Peer, PublicKey};
@@ -22,6 +22,8 @@ pub(super) struct Nodes {
     known: BTreeMap<PublicKey, Node>,
     /// How long the most free pads that a node has had is taken for the number that it owns.
     memory: Duration,
+    /// Those that hold up a batch at this moment.
+    pub(super) laggards: BTreeSet<PublicKey>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,7 @@ pub(super) enum Offence {
 
 impl Nodes {
     pub(super) fn new(memory: Duration) -> Self {
-        Self { known: BTreeMap::new(), memory }
+        Self { known: BTreeMap::new(), memory, laggards: BTreeSet::new() }
     }
 
     /// Returns those of these nodes that are to be probed now. Any other node is forgotten.
@@ -133,6 +135,12 @@ impl Nodes {
         if let Some(stock) = self.known.get_mut(&key).and_then(|node| node.pads.get_mut(seal)) {
             stock.free_pads = stock.free_pads.saturating_sub(count);
         }
+    }
+
+    /// Counts all of them as taken.
+    pub(super) fn found_no_pad(&mut self, key: PublicKey) {
+        let stocks = self.known.get_mut(&key).into_iter().flat_map(|node| node.pads.values_mut());
+        stocks.for_each(|stock| stock.free_pads = 0);
     }
 
     /// Notes that a large file has taken a pad, so that few free ones do not mean that it owns few.

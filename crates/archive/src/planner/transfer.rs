@@ -1,7 +1,7 @@
 //! Telling a slow link from a node that holds up a batch.
 //!
 //! Sending a batch elsewhere helps only if its nodes are at fault. If the gateway's own link is
-//! full, or the verifiers' links are, a second copy makes every batch later still. So a step that
+//! full, a second copy makes every batch later still. So a step that
 //! takes long is compared with the others that are under way.
 
 use std::time::Duration;
@@ -13,11 +13,6 @@ use protocol::REPLICAS;
 const LEAST_UPLINK_RATE: f64 = 1e6;
 /// A node is behind if it has taken less than one part in this many of an equal share.
 const SHARE_PARTS: f64 = 4.0;
-/// In bytes of a batch a second. Four verifiers that each fetch the batch and as much of its pad
-/// over one link of 20 Mbit/s are a little quicker.
-const LEAST_CHECK_RATE: f64 = 250e3;
-/// A check is behind if it has taken this many times as long as one that began after it.
-const OVERTAKEN_FACTOR: u32 = 3;
 /// How much of a batch may count as sent while it still waits in the gateway's buffers.
 const BUFFERED_BYTES: usize = 512 << 10;
 /// One connection may have this many times as much in its buffers as another.
@@ -45,15 +40,6 @@ pub(super) struct Transfer {
     pub(super) drain_time: Duration,
     /// How long the quickest node took to sign.
     pub(super) first_signed_in: Option<Duration>,
-}
-
-/// The verifiers' check of one batch, whose progress the gateway cannot see.
-#[derive(Default)]
-pub(super) struct Check {
-    /// The most bytes that have competed with this batch's for a link, its own included.
-    pub(super) rival_bytes: usize,
-    /// The longest that a like batch has taken which was ordered later and saved sooner.
-    pub(super) overtaken_in: Option<Duration>,
 }
 
 impl Delivery {
@@ -128,16 +114,5 @@ impl Transfer {
         let due_bytes = self.equal_share_bytes.max(self.least_share_bytes) / SHARE_PARTS;
         self.moved_at[seat] <= since
             || self.sent_bytes[seat] < self.size_bytes.min(due_bytes as usize)
-    }
-}
-
-impl Check {
-    /// How long it may take, if `usual` is ample on a quick network. A batch that has been moved
-    /// before is not moved again just because others are quicker, since its next place may be as slow.
-    pub(super) fn allowance(&self, usual: Duration, was_moved: bool) -> Duration {
-        match self.overtaken_in.filter(|_| !was_moved) {
-            Some(took) => usual.max(took * OVERTAKEN_FACTOR),
-            None => usual + Duration::from_secs_f64(self.rival_bytes as f64 / LEAST_CHECK_RATE),
-        }
     }
 }

@@ -39,7 +39,7 @@ impl Rig {
         let mut jobs = Jobs::new(&mut registry);
         let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
         let archive = Archive::start(network, queue_bytes, &mut registry, &mut jobs);
-        archive.open_sectors(|_| async { true });
+        archive.open_sectors(None, |_| async { true });
         Self { standin, archive, registry, _jobs: jobs }
     }
 

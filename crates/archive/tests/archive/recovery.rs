@@ -95,7 +95,9 @@ async fn only_unseen_segments_are_searched_but_their_pieces_may_be_anywhere() {
     let (rig, bytes) = (Rig::ready(6).await, random_bytes(20 * SEGMENT_BYTES + 5));
     let original = rig.save("original", &bytes).await.unwrap();
     let seen = &original.claim.record.place;
-    rig.standin.change(|world| _ = world.complete_segment(seen.sector, seen.index));
+    rig.standin.change(|world| {
+        world.close_lane(protocol::LaneId { sector: seen.sector, segment: seen.index })
+    });
     let copy = rig.archive.save(label("copy"), rig.archive.reuse(&original).await).await.unwrap();
     let place = &copy.claim.record.place;
     let sector = rig.standin.world.borrow().locate(place.sector).unwrap();

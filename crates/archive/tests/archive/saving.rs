@@ -123,10 +123,26 @@ async fn a_node_that_fails_in_any_way_costs_no_upload() {
         let receipt = rig.save("second", b"more bytes").await.unwrap();
         assert!(receipt.replicas().all(|(_, replica)| replica.node != bad.key), "{conduct:?}");
         rig.assert_holds(&receipt, b"more bytes").await;
-        assert_eq!(saved_batches(&rig), 2, "each is paid for once, with {conduct:?}");
+        // A batch that misses its first challenge is kept, and has no receipt.
+        let without_receipt = usize::from(conduct == Some(Conduct::Evasive));
+        assert_eq!(
+            saved_batches(&rig) - without_receipt,
+            2,
+            "each is paid for once, with {conduct:?}"
+        );
     };
     let conducts = [Conduct::Lying, Conduct::Paused, Conduct::Dawdling, Conduct::Evasive];
     future::join_all(conducts.map(Some).into_iter().chain([None]).map(survive)).await;
+}
+
+#[tokio::test]
+async fn the_gateway_relays_for_nodes_that_cannot_reach_the_verifiers() {
+    let rig = Rig::ready(6).await;
+    rig.standin.change(|world| world.needs_relay = true);
+    for size_bytes in [5, 5, SEGMENT_BYTES] {
+        let bytes = random_bytes(size_bytes);
+        rig.assert_holds(&rig.save("file", &bytes).await.unwrap(), &bytes).await;
+    }
 }
 
 #[tokio::test]
@@ -141,20 +157,22 @@ async fn a_lying_verifier_cannot_have_a_batch_sent_twice() {
 async fn a_batch_moves_on_from_a_segment_or_a_sector_that_ended_behind_our_back() {
     let rig = Rig::ready(3).await;
     let first = rig.save("first", b"bytes").await.unwrap().claim.record.place;
-    rig.standin.change(|world| _ = world.complete_segment(first.sector, first.index));
+    rig.standin.change(|world| {
+        world.close_lane(protocol::LaneId { sector: first.sector, segment: first.index })
+    });
     let second = rig.save("second", b"bytes").await.unwrap().claim.record.place;
-    assert_eq!((second.sector, second.index), (first.sector, 1));
+    assert_ne!((second.sector, second.index), (first.sector, first.index));
 
-    rig.standin.change(|world| world.sectors.get_mut(&first.sector).unwrap().open = false);
+    rig.standin.change(|world| world.sectors.get_mut(&second.sector).unwrap().open = false);
     let third = rig.save("third", b"bytes").await.unwrap().claim.record.place;
-    assert_ne!(third.sector, first.sector);
+    assert_ne!(third.sector, second.sector);
 }
 
 #[tokio::test]
 async fn with_no_free_pad_a_small_file_is_refused_and_a_large_one_waits() {
-    let rig = Rig::ready(3).await;
-    rig.standin.change(|world| world.free_pads = 0);
-    until(|| !rig.archive.ready()).await;
+    let standin = StandIn::start(3).await;
+    standin.change(|world| world.free_pads = 0);
+    let rig = Rig::on(standin, None);
     let bytes = random_bytes(2 * SEGMENT_BYTES + 100);
     let mut large = pin!(rig.save("large", &bytes));
     tokio::select! {
@@ -203,6 +221,8 @@ async fn too_little_credit_and_too_few_nodes_are_told_apart() {
     let poor = Rig::ready(3).await;
     poor.standin.change(|world| world.balance = Credits(5));
     until(|| poor.archive.balance() == Some(Credits(5))).await;
+    // The lanes that are open have been paid for.
+    poor.standin.change(|world| world.sectors.values_mut().for_each(|it| it.open = false));
     assert_eq!(poor.save("file", b"bytes").await, Err(SaveError::TooLittleCredit));
     assert_eq!(saved_batches(&poor), 0);
     poor.standin.change(|world| world.balance = Credits::MAX_SUPPLY);

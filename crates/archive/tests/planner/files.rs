@@ -40,7 +40,8 @@ struct Packed {
     pages: u32,
     /// Each slice's file and size.
     slices: Vec<(usize, usize)>,
-    is_appending: bool,
+    /// How many lanes have been sent it, and have not closed.
+    lanes: usize,
     is_saved: bool,
 }
 
@@ -99,7 +100,7 @@ impl Files {
         assert!(!slices.is_empty(), "an empty batch");
         let is_full = pages as usize * PAGE_BYTES == self.segment_bytes;
         let mut used_bytes = if is_full { 0 } else { FOOTER_BYTES };
-        let mut packed = Packed { pages, slices: Vec::new(), is_appending: false, is_saved: false };
+        let mut packed = Packed { pages, slices: Vec::new(), lanes: 0, is_saved: false };
         for &Slice { upload: id, size_bytes } in slices {
             let follows = self.queued[&id].follows;
             assert!(follows.is_none_or(|it| !self.queued.contains_key(&it)), "a record overtook");
@@ -132,20 +133,18 @@ impl Files {
 
     pub(crate) fn begin_append(&mut self, id: BatchId) {
         assert!(self.unsettled.contains(&id), "a batch is appended after its end");
-        let batch = self.batches.get_mut(&id).unwrap();
-        assert!(!std::mem::replace(&mut batch.is_appending, true), "a batch is in two appends");
+        self.batches.get_mut(&id).unwrap().lanes += 1;
     }
 
     pub(crate) fn end_append(&mut self, id: BatchId) {
-        self.batches.get_mut(&id).unwrap().is_appending = false;
+        self.batches.get_mut(&id).unwrap().lanes -= 1;
     }
 
     /// The ledger has saved a batch, and the gateway may learn of that at some time.
     pub(crate) fn save(&mut self, id: BatchId, certified: Option<Duration>) {
         let batch = self.batches.get_mut(&id).unwrap();
         batch.is_saved = true;
-        let Some(now) = certified else { return };
-        assert!(self.unsettled.remove(&id));
+        let Some(now) = certified.filter(|_| self.unsettled.remove(&id)) else { return };
         for (file, size_bytes) in batch.slices.clone() {
             self.all[file].unsaved_bytes -= size_bytes;
             if self.all[file].unsaved_bytes == 0 {
@@ -156,7 +155,7 @@ impl Files {
 
     pub(crate) fn refuse_batch(&mut self, id: BatchId, error: SaveError, now: Duration) {
         let batch = &self.batches[&id];
-        assert!(!batch.is_saved && !batch.is_appending, "a refused batch is or may yet be saved");
+        assert!(!batch.is_saved && batch.lanes == 0, "a refused batch is or may yet be saved");
         assert!(self.unsettled.remove(&id));
         for (file, _) in batch.slices.clone() {
             self.settle(file, Err(error), now);

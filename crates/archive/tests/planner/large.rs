@@ -15,14 +15,13 @@ fn two_core_nodes(nodes: usize) -> Shape {
         sealing: seconds(60),
         seal_interval: Duration::from_secs_f64(segment_bytes / NODE_SEAL_RATE),
         uplink_rate: 1e9,
-        checking_rate: 8e6,
         ..four_regions()
     }
 }
 
-/// Sixteen nodes whose seal is not the limit. A full segment takes about 2.7 s.
+/// Sixteen nodes whose seal is not the limit.
 fn cheap_seal() -> Shape {
-    Shape { nodes: 16, pads: 128, sealing: seconds(2), checking_rate: 10e6, ..four_regions() }
+    Shape { nodes: 16, pads: 128, sealing: seconds(2), ..four_regions() }
 }
 
 fn large_files(count: usize, size_bytes: usize) -> Vec<File> {

@@ -1,7 +1,7 @@
 //! Links of 20 Mbit/s, which whatever is on them shares equally, and uploads over them.
 
 use archive::planner::{AttemptId, Event};
-use protocol::{REPLICAS, SectorId};
+use protocol::REPLICAS;
 
 use super::network::Step;
 use super::*;
@@ -11,16 +11,11 @@ const SLOW_RATE: f64 = 2.5e6;
 const QUICK_RATE: f64 = 50e6;
 /// How far what the gateway counts as sent is ahead of what has arrived.
 const BUFFERED_BYTES: usize = 512 << 10;
-/// Each of four verifiers fetches a batch, and as much of its pad.
-const FETCHES_PER_CHECK: usize = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(crate) enum Link {
     FromGateway,
     ToNode(usize),
-    FromNode(usize),
-    /// The links of all verifiers, which have four times the rate of one.
-    ToVerifiers,
 }
 
 pub(crate) struct Flow {
@@ -48,16 +43,6 @@ impl Flow {
         let links = vec![Link::FromGateway, Link::ToNode(node)];
         Self { links, size_bytes, moved_bytes: 0, seat: Some((attempt, seat)), then }
     }
-
-    pub(crate) fn check(sector: SectorId, nodes: [usize; REPLICAS], batch_bytes: usize) -> Self {
-        Self {
-            links: nodes.map(Link::FromNode).into_iter().chain([Link::ToVerifiers]).collect(),
-            size_bytes: batch_bytes * FETCHES_PER_CHECK,
-            moved_bytes: 0,
-            seat: None,
-            then: Step::Check(sector),
-        }
-    }
 }
 
 impl Links {
@@ -71,15 +56,10 @@ impl Links {
         self.flows.retain(|flow| flow.seat.is_none_or(|(it, _)| it != attempt));
     }
 
-    pub(crate) fn close(&mut self, sector: SectorId) {
-        self.flows.retain(|flow| !matches!(flow.then, Step::Check(it) if it == sector));
-    }
-
     /// Lets some time pass. Returns the bytes that the gateway sent, and what follows.
     pub(crate) fn carry(&mut self, slow: &[Link], time: Duration) -> (usize, Vec<Step>) {
         let share = |link: &Link| {
-            let rate = SLOW_RATE * if *link == Link::ToVerifiers { 4.0 / 3.0 } else { 1.0 };
-            rate / self.flows.iter().filter(|flow| flow.links.contains(link)).count() as f64
+            SLOW_RATE / self.flows.iter().filter(|flow| flow.links.contains(link)).count() as f64
         };
         let rate = |flow: &Flow| {
             flow.links.iter().filter(|it| slow.contains(it)).map(share).fold(QUICK_RATE, f64::min)
@@ -168,20 +148,14 @@ fn over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_save
         assert_eq!(run.times(OTHER, Ok(())).len(), 300);
         run.times(OTHER, Err(SaveError::Busy)).len()
     };
-    assert!(refusals(4) > 0);
+    assert!(refusals(1) > 0);
+    assert_eq!(refusals(4), 0);
     assert_eq!(refusals(8), 0);
 }
 
 #[test]
-fn while_the_verifiers_links_are_full_no_batch_is_sent_again() {
-    for sizes in loads() {
-        assert!(save_over(&[Link::ToVerifiers], 12, 1, &sizes).1 <= 1.1);
-    }
-}
-
-#[test]
 fn if_every_node_has_a_slow_link_few_batches_are_sent_again() {
-    let slow = Vec::from_iter((0..4).flat_map(|node| [Link::ToNode(node), Link::FromNode(node)]));
+    let slow = Vec::from_iter((0..4).map(Link::ToNode));
     for sizes in loads() {
         assert!(save_over(&slow, 4, 1, &sizes).1 <= 1.25);
     }
@@ -190,8 +164,6 @@ fn if_every_node_has_a_slow_link_few_batches_are_sent_again() {
 #[test]
 fn one_node_with_a_slow_link_neither_stops_an_upload_nor_has_it_sent_many_times() {
     for (seed, nodes) in (0..4).flat_map(|seed| [3, 4, 12].map(|nodes| (seed, nodes))) {
-        for slow in [&[Link::ToNode(0), Link::FromNode(0)][..], &[Link::FromNode(0)]] {
-            assert!(save_over(slow, nodes, seed, &[200 << 20]).1 <= 2.0);
-        }
+        assert!(save_over(&[Link::ToNode(0)], nodes, seed, &[200 << 20]).1 <= 2.0);
     }
 }

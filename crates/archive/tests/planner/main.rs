@@ -35,7 +35,7 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// An append takes about 0.12 s.
+/// A batch takes about 0.04 s.
 fn one_machine() -> Shape {
     Shape {
         profile: Profile::rig(),
@@ -43,16 +43,15 @@ fn one_machine() -> Shape {
         pads: 64,
         round_trip: ms(8),
         ordering: ms(40),
-        checking: ms(70),
+        checking: ms(25),
         sealing: seconds(12),
         seal_interval: Duration::ZERO,
         uplink_rate: f64::INFINITY,
-        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }
 
-/// An append takes about 0.75 s.
+/// A batch takes about 0.25 s.
 fn four_regions() -> Shape {
     Shape {
         profile: Profile { max_pads: 64, ..Profile::production() },
@@ -60,11 +59,10 @@ fn four_regions() -> Shape {
         pads: 32,
         round_trip: ms(80),
         ordering: ms(260),
-        checking: ms(380),
+        checking: ms(140),
         sealing: seconds(150),
         seal_interval: Duration::ZERO,
         uplink_rate: f64::INFINITY,
-        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }
@@ -244,7 +242,7 @@ fn a_folder_whose_refused_files_are_sent_again_hardly_delays_another_tenant() {
 fn tenants_take_turns_with_large_files() {
     let file = |tenant, size_bytes, arrives| File { tenant, size_bytes, arrives };
     let load = vec![file(OTHER, 2000 << 20, START), file(LAB, 16 << 20, START + seconds(2))];
-    let run = Run::of(Shape { pads: 1000, ..one_machine() }, 1, &[], load);
+    let run = Run::of(Shape { pads: 1000, checking: ms(110), ..one_machine() }, 1, &[], load);
     assert!(run.p99(LAB) <= seconds(1));
     assert!(run.p99(OTHER) >= seconds(10));
 }

@@ -4,12 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use archive::planner::{AttemptId, BatchId, Command, Destination, Event, MaskFailure, Verdict};
-use proof::{Batch, Commitment, DataRoot, Layout};
-use protocol::calls::node::NodeError;
+use archive::planner::{AttemptId, BatchId, Command, Destination, Event, MaskFailure};
+use proof::{Batch, DataRoot, Layout};
 use protocol::{
-    Credits, Masked, PadId, Peer, PlacedBatch, Profile, PublicKey, REPLICAS, Rejection, ReplicaId,
-    SectorId, Signature, Signed, Tick,
+    BatchHeader, ChainHash, Credits, LaneId, Peer, Profile, PublicKey, REPLICAS, Rejection,
+    SectorId, Tick,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +25,7 @@ pub(crate) struct Shape {
     pub(crate) round_trip: Duration,
     /// From submitting a transaction until it applies.
     pub(crate) ordering: Duration,
-    /// From there until an append is saved.
+    /// From the last node's signature until the receipt.
     pub(crate) checking: Duration,
     /// From a segment's completion until its pads are free.
     pub(crate) sealing: Duration,
@@ -34,9 +33,7 @@ pub(crate) struct Shape {
     pub(crate) seal_interval: Duration,
     /// The gateway's uplink, in bytes a second. Transfers share it equally.
     pub(crate) uplink_rate: f64,
-    /// How fast verifiers fetch and check one batch, in bytes a second.
-    pub(crate) checking_rate: f64,
-    /// The part of all appends that the ledger refuses, and the part whose outcome it forgets.
+    /// The part of all batches whose lane closes first, and the part that is kept with no receipt.
     pub(crate) mishaps: f64,
 }
 
@@ -46,7 +43,7 @@ pub(crate) enum Fault {
     Paused(usize),
     /// The node answers probes, and masks nothing.
     Dawdling(usize),
-    /// The node signs, and never lets verifiers check.
+    /// The node signs, and never answers a first challenge.
     Evasive(usize),
     Halted,
     /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
@@ -58,22 +55,31 @@ pub(crate) enum Fault {
 pub(crate) enum Step {
     Tell(Event),
     Probe(usize),
-    Mask { attempt: AttemptId, batch: BatchId, to: Box<Destination>, seat: usize },
+    Mask { attempt: AttemptId, to: Box<Destination>, seat: usize },
     Open,
     Close(SectorId),
-    Order(Append),
-    Check(SectorId),
-    Expire(SectorId, u32),
+    OpenLane(LaneId),
+    CloseLane(LaneId),
+    Lock(LaneId),
+    Certify(AttemptId, BatchId),
     FreePad(usize),
     Clock,
     Carry,
 }
 
+#[derive(Default)]
+struct Lane {
+    sent: Vec<Sent>,
+    kept: usize,
+    end_page: u32,
+}
+
 #[derive(Clone, Copy)]
-pub(crate) struct Append {
+struct Sent {
     attempt: AttemptId,
     batch: BatchId,
-    masked: Masked,
+    is_last: bool,
+    signatures: usize,
 }
 
 struct Sector {
@@ -81,9 +87,7 @@ struct Sector {
     seal: seal::Params,
     is_open: bool,
     segments: u32,
-    /// While the last segment is incomplete.
-    next_page: Option<u32>,
-    checking: Option<Append>,
+    lane: Option<Lane>,
 }
 
 pub(crate) struct Network {
@@ -108,6 +112,7 @@ pub(crate) struct Network {
     pub(crate) most_unfilled: usize,
     /// The nodes that have been sent a batch, and gave no answer.
     unanswering: BTreeSet<usize>,
+    cancelled: BTreeSet<AttemptId>,
     /// How many batches were sent to one of those afterwards.
     pub(crate) sent_in_vain: usize,
 }
@@ -134,6 +139,7 @@ impl Network {
             appends: 0,
             most_unfilled: 0,
             unanswering: BTreeSet::new(),
+            cancelled: BTreeSet::new(),
             sent_in_vain: 0,
             shape,
         };
@@ -148,7 +154,9 @@ impl Network {
 
     /// What the three replicas of every segment take once they are sealed.
     pub(crate) fn disk_bytes(&self) -> usize {
-        let segments: u32 = self.sectors.iter().map(|sector| sector.segments).sum();
+        let is_used = |it: &Sector| it.lane.as_ref().is_some_and(|lane| lane.kept > 0);
+        let segments: u32 =
+            self.sectors.iter().map(|it| it.segments + u32::from(is_used(it))).sum();
         segments as usize * REPLICAS * self.shape.profile.segment_bytes()
     }
 
@@ -164,7 +172,8 @@ impl Network {
     pub(crate) fn carry_out(&mut self, command: Command, files: &mut Files, now: Duration) {
         self.now = now;
         let Shape { round_trip, ordering, .. } = self.shape;
-        if let Command::Mask { to, .. } = &command {
+        if let Command::Send { attempt, batch, to, .. } = &command {
+            self.take(*attempt, *batch, to, files);
             let is_unanswering = |node: &Peer| self.unanswering.contains(&node.key.0[0].into());
             self.sent_in_vain += usize::from(to.nodes.iter().any(is_unanswering));
         }
@@ -172,19 +181,23 @@ impl Network {
             Command::Probe(node) => self.after(round_trip, Step::Probe(node.key.0[0].into())),
             Command::OpenSector => self.after(3 * ordering, Step::Open),
             Command::CloseSector(sector) => self.after(ordering, Step::Close(sector)),
-            Command::CompleteSegment { sector, segment } => {
-                self.after(ordering, Step::Expire(sector, segment))
+            Command::OpenLane { lane, .. } => self.after(ordering, Step::OpenLane(lane)),
+            Command::PayRent(_) => {}
+            Command::Freeze(id) => {
+                let sent = self.lane(id).map(|lane| lane.sent.clone()).unwrap_or_default();
+                sent.iter().for_each(|sent| self.links.cancel(sent.attempt));
+                self.after(2 * ordering, Step::CloseLane(id));
             }
             Command::Pack { batch, pages, slices } => files.pack(batch, pages, &slices),
-            Command::Mask { attempt, batch, to } if self.slow_links().next().is_some() => {
+            Command::Send { attempt, batch, to, .. } if self.slow_links().next().is_some() => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
                 for seat in 0..REPLICAS {
                     let node = to.nodes[seat].key.0[0].into();
-                    let then = Step::Mask { attempt, batch, to: to.clone(), seat };
+                    let then = Step::Mask { attempt, to: to.clone(), seat };
                     self.start(Flow::batch(attempt, seat, node, size_bytes, then));
                 }
             }
-            Command::Mask { attempt, batch, to } => {
+            Command::Send { attempt, batch, to, .. } => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
                 self.transfers.retain(|ends| *ends > now);
                 let share = self.shape.uplink_rate / (REPLICAS * (self.transfers.len() + 1)) as f64;
@@ -192,18 +205,14 @@ impl Network {
                     Duration::from_secs_f64(size_bytes as f64 / share.min(BYTES_PER_SECOND));
                 self.transfers.push(now + transfer);
                 for seat in 0..REPLICAS {
-                    let step = Step::Mask { attempt, batch, to: to.clone(), seat };
+                    let step = Step::Mask { attempt, to: to.clone(), seat };
                     self.after(round_trip * 11 / 8 + transfer, step);
                 }
             }
-            Command::Append { attempt, batch, masked } => {
-                let first = masked[0].statement;
-                assert!(masked.iter().all(|it| it.statement.placed == first.placed));
-                files.begin_append(batch);
-                self.appends += 1;
-                self.after(ordering, Step::Order(Append { attempt, batch, masked: first }));
+            Command::Cancel(attempt) => {
+                self.links.cancel(attempt);
+                self.cancelled.insert(attempt);
             }
-            Command::Cancel(attempt) => self.links.cancel(attempt),
             Command::RefuseBatch(batch, error) => files.refuse_batch(batch, error, now),
             Command::RefuseUpload(upload, error) => files.refuse_upload(upload, error, now),
         }
@@ -220,11 +229,6 @@ impl Network {
                 let node = to.nodes[*seat].key.0[0].into();
                 self.has(Fault::Paused(node)) || self.has(Fault::Dawdling(node))
             }
-            Step::Check(sector) if !self.has(Fault::Halted) => {
-                let faults = [Fault::Killed, Fault::Paused, Fault::Evasive];
-                let nodes = self.sectors[sector.0 as usize].nodes;
-                nodes.into_iter().any(|node| faults.iter().any(|fault| self.has(fault(node))))
-            }
             _ => self.has(Fault::Halted),
         };
         if is_held_up {
@@ -238,22 +242,28 @@ impl Network {
                 let free_pads = (!self.has(Fault::Killed(node))).then_some(free_pads);
                 return Some(Event::Probed { node: peer(node).key, free_pads });
             }
-            Step::Mask { attempt, batch, to, seat } => {
-                let answer = self.mask(&to, seat, files.pages(batch));
+            Step::Mask { attempt, to, seat } => {
+                let answer = self.mask(&to, seat);
                 if matches!(answer, Err(MaskFailure::NoAnswer)) {
                     self.unanswering.insert(to.nodes[seat].key.0[0].into());
                 }
                 return Some(Event::Masked { attempt, seat, answer });
             }
             Step::Open => return Some(self.open()),
-            Step::Close(sector) => return self.close(sector, files),
-            Step::Order(append) => return Some(self.order(append, files)),
-            Step::Check(sector) => return self.check(sector, files),
-            Step::Expire(id, segment) => match &self.sectors[id.0 as usize] {
-                sector if sector.segments != segment + 1 => {}
-                sector if sector.checking.is_some() => self.after(RETRY, step),
-                _ => self.complete(id),
-            },
+            Step::Close(id) => {
+                let sector = &mut self.sectors[id.0 as usize];
+                sector.is_open = false;
+                let lane = LaneId { sector: id, segment: sector.segments };
+                self.after(self.shape.ordering, Step::CloseLane(lane));
+            }
+            Step::OpenLane(lane) => return Some(Event::LaneOpened(lane, self.open_lane(lane))),
+            Step::CloseLane(lane) => return self.close_lane(lane, files),
+            Step::Lock(lane) => return self.lock(lane, files),
+            Step::Certify(attempt, _) if self.cancelled.contains(&attempt) => {}
+            Step::Certify(attempt, batch) => {
+                files.save(batch, Some(now));
+                return Some(Event::Saved(attempt));
+            }
             Step::FreePad(node) => self.free_pads[node] += 1,
             Step::Carry => {
                 let slow = Vec::from_iter(self.slow_links());
@@ -272,33 +282,29 @@ impl Network {
         None
     }
 
-    fn mask(
-        &self,
-        to: &Destination,
-        seat: usize,
-        pages: u32,
-    ) -> Result<Box<Signed<Masked>>, MaskFailure> {
-        let author = to.nodes[seat].key;
-        let node = author.0[0].into();
-        let pad = PadId(to.segment);
-        assert_eq!(to.pads, (to.first_page > 0).then_some([pad; REPLICAS]));
-        let is_current = self.sectors[to.sector.0 as usize].seal == self.seal();
-        if self.has(Fault::Killed(node)) {
+    /// Checks that a batch comes next in its lane.
+    fn take(&mut self, attempt: AttemptId, id: BatchId, to: &Destination, files: &mut Files) {
+        let Destination { lane, index, first_page, is_last, .. } = *to;
+        let batch = Batch { first_page, pages: files.pages(id), hash: DataRoot([0; 32]) };
+        let header = BatchHeader { lane, index, parent: ChainHash::START, batch, is_last };
+        assert!(header.fits(&self.layout()), "a batch overruns its segment");
+        let lane = self.lane(lane).expect("a batch is sent to a lane that is not open");
+        assert_eq!((index as usize, first_page), (lane.sent.len(), lane.end_page));
+        assert!(lane.sent.last().is_none_or(|sent| !sent.is_last), "a batch follows the last");
+        lane.sent.push(Sent { attempt, batch: id, is_last, signatures: 0 });
+        lane.end_page = batch.end_page();
+        files.begin_append(id);
+    }
+
+    fn mask(&mut self, to: &Destination, seat: usize) -> Result<(), MaskFailure> {
+        if self.has(Fault::Killed(to.nodes[seat].key.0[0].into())) {
             return Err(MaskFailure::NoAnswer);
-        } else if to.pads.is_none() && (self.free_pads[node] == 0 || !is_current) {
-            return Err(MaskFailure::Declined(NodeError::NoPad));
         }
-        let batch = Batch { first_page: to.first_page, pages, hash: DataRoot([0; 32]) };
-        assert!(self.layout().fits(&batch), "a batch overruns its segment");
-        assert!(to.segment < self.shape.profile.sector_segments, "a batch overruns its sector");
-        let statement = Masked {
-            replica: ReplicaId { sector: to.sector, number: seat as u32 },
-            placed: PlacedBatch { segment: to.segment, batch },
-            pad,
-            commitment: Commitment([0; 32]),
-            expires: self.tick,
-        };
-        Ok(Box::new(Signed { author, statement, signature: Signature([0; 64]) }))
+        if let Some(lane) = self.lane(to.lane) {
+            lane.sent[to.index as usize].signatures += 1;
+            self.at(self.now, Step::Lock(to.lane));
+        }
+        Ok(())
     }
 
     /// Placement takes no notice of faults, as if the ledger had yet to learn of them.
@@ -311,93 +317,79 @@ impl Network {
             seal: self.seal(),
             is_open: true,
             segments: 0,
-            next_page: None,
-            checking: None,
+            lane: None,
         });
         Event::Opened { sector, nodes: Box::new(nodes.map(peer)), seal: self.seal() }
     }
 
-    fn close(&mut self, id: SectorId, files: &mut Files) -> Option<Event> {
-        self.complete(id);
-        self.links.close(id);
-        let sector = &mut self.sectors[id.0 as usize];
-        sector.is_open = false;
-        let Append { attempt, batch, masked } = sector.checking.take()?;
-        if masked.placed.batch.first_page == 0 {
-            sector.nodes.into_iter().for_each(|node| self.at(self.now, Step::FreePad(node)));
+    fn open_lane(&mut self, id: LaneId) -> Result<(), Rejection> {
+        let (seal, sector) = (self.seal(), &mut self.sectors[id.sector.0 as usize]);
+        assert!(sector.lane.is_none() && sector.segments == id.segment, "the wrong lane");
+        assert!(id.segment < self.shape.profile.sector_segments, "a lane overruns its sector");
+        if !sector.is_open {
+            return Err(Rejection::Closed);
+        } else if sector.seal != seal || sector.nodes.iter().any(|it| self.free_pads[*it] == 0) {
+            return Err(Rejection::PadUnavailable);
         }
-        files.end_append(batch);
-        Some(Event::Decided(attempt, Verdict::Refused))
+        sector.nodes.iter().for_each(|node| self.free_pads[*node] -= 1);
+        sector.lane = Some(Lane::default());
+        Ok(())
     }
 
-    fn order(&mut self, append: Append, files: &mut Files) -> Event {
-        let Masked { replica, placed: PlacedBatch { segment, batch }, .. } = append.masked;
-        let sector = &mut self.sectors[replica.sector.0 as usize];
-        assert!(sector.checking.is_none(), "two appends in one sector");
-        let starts = batch.first_page == 0;
-        assert_eq!(segment, sector.segments - u32::from(!starts), "the wrong segment");
-        let rejection = match sector.next_page {
-            _ if !sector.is_open => Rejection::Closed,
-            None if !starts => Rejection::Misplaced,
-            _ if starts && sector.nodes.iter().any(|node| self.free_pads[*node] == 0) => {
-                Rejection::PadUnavailable
+    /// Keeps each batch that its nodes have signed for, after all those before it.
+    fn lock(&mut self, id: LaneId, files: &mut Files) -> Option<Event> {
+        let Shape { ordering, checking, sealing, mishaps, .. } = self.shape;
+        loop {
+            let lane = self.lane(id)?;
+            let sent = *lane.sent.get(lane.kept).filter(|sent| sent.signatures == REPLICAS)?;
+            if lane.kept == 0 {
+                self.at(self.now + self.shape.profile.window() / 2, Step::CloseLane(id));
             }
-            next_page => {
-                assert!(starts || next_page == Some(batch.first_page), "the wrong page");
-                sector.nodes.iter().for_each(|node| self.free_pads[*node] -= u32::from(starts));
-                sector.checking = Some(append);
-                let fetching = batch.size_bytes() as f64 / self.shape.checking_rate;
-                let checking = self.shape.checking + Duration::from_secs_f64(fetching);
-                let nodes = sector.nodes;
-                match self.slow_links().count() {
-                    1.. => self.start(Flow::check(replica.sector, nodes, batch.size_bytes())),
-                    0 => self.after(checking, Step::Check(replica.sector)),
-                }
-                return Event::Ordered(append.attempt);
+            if self.random.random_bool(mishaps) {
+                return self.close_lane(id, files);
             }
-        };
-        files.end_append(append.batch);
-        Event::Decided(append.attempt, Verdict::Rejected(rejection))
+            self.lane(id)?.kept += 1;
+            self.appends += 1;
+            let unfilled = self.sectors.iter().flat_map(|it| it.lane.as_ref()?.sent.last());
+            self.most_unfilled = self.most_unfilled.max(unfilled.filter(|it| !it.is_last).count());
+            files.save(sent.batch, None);
+            if sent.is_last {
+                self.after(checking + ordering, Step::CloseLane(id));
+            }
+            let faults = [Fault::Killed, Fault::Paused, Fault::Evasive];
+            let nodes = self.sectors[id.sector.0 as usize].nodes;
+            let fails = nodes.into_iter().any(|node| faults.iter().any(|it| self.has(it(node))));
+            // One that misses its first challenge is certified only once it is sealed.
+            let wait = match fails || self.random.random_bool(mishaps) {
+                true => self.shape.profile.window() / 2 + sealing,
+                false => checking,
+            };
+            self.after(wait, Step::Certify(sent.attempt, sent.batch));
+        }
     }
 
-    fn check(&mut self, id: SectorId, files: &mut Files) -> Option<Event> {
-        if self.random.random_bool(self.shape.mishaps) {
-            return self.close(id, files);
+    fn close_lane(&mut self, id: LaneId, files: &mut Files) -> Option<Event> {
+        self.lane(id)?;
+        let sector = &mut self.sectors[id.sector.0 as usize];
+        let (Lane { sent, kept, .. }, nodes) = (sector.lane.take()?, sector.nodes);
+        sector.segments += u32::from(kept > 0);
+        sector.is_open &= kept > 0;
+        sent.iter().for_each(|sent| files.end_append(sent.batch));
+        let earliest = self.now + self.vary(self.shape.sealing);
+        for node in nodes {
+            if kept == 0 {
+                self.free_pads[node] += 1;
+                continue;
+            }
+            self.sealed_by[node] = self.sealed_by[node].max(self.now) + self.shape.seal_interval;
+            self.at(self.sealed_by[node].max(earliest), Step::FreePad(node));
         }
-        let Append { attempt, batch, masked } = self.sectors[id.0 as usize].checking.take()?;
-        let placed = masked.placed;
-        if placed.batch.first_page == 0 {
-            self.complete(id);
-            self.at(self.now + self.shape.profile.window() / 2, Step::Expire(id, placed.segment));
-        }
-        let sector = &mut self.sectors[id.0 as usize];
-        sector.segments = placed.segment + 1;
-        sector.next_page = Some(placed.batch.end_page());
-        if placed.batch.end_page() >= self.layout().shared_pages() {
-            self.complete(id);
-        }
-        let unfilled = self.sectors.iter().filter(|it| it.next_page.is_some()).count();
-        self.most_unfilled = self.most_unfilled.max(unfilled);
-        let is_forgotten = self.random.random_bool(self.shape.mishaps);
-        files.end_append(batch);
-        files.save(batch, (!is_forgotten).then_some(self.now));
-        Some(Event::Decided(
-            attempt,
-            if is_forgotten { Verdict::Forgotten } else { Verdict::Saved },
-        ))
+        Some(Event::LaneClosed { lane: id, kept: kept as u32 })
     }
 
-    fn complete(&mut self, id: SectorId) {
-        let sector = &mut self.sectors[id.0 as usize];
-        if sector.next_page.take().is_some() {
-            let nodes = sector.nodes;
-            let earliest = self.now + self.vary(self.shape.sealing);
-            for node in nodes {
-                self.sealed_by[node] =
-                    self.sealed_by[node].max(self.now) + self.shape.seal_interval;
-                self.at(self.sealed_by[node].max(earliest), Step::FreePad(node));
-            }
-        }
+    fn lane(&mut self, id: LaneId) -> Option<&mut Lane> {
+        let sector = &mut self.sectors[id.sector.0 as usize];
+        sector.lane.as_mut().filter(|_| sector.segments == id.segment)
     }
 
     fn has(&self, fault: Fault) -> bool {

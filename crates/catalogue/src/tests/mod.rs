@@ -59,7 +59,7 @@ async fn saved_in(sector: u64, ends: u32, label: &Label) -> Arc<Receipt> {
         let network = client::Network::new(standin.genesis.clone(), &SecretKey::generate());
         let mut jobs = daemon::Jobs::new(&mut registry);
         let archive = Archive::start(network, None, &mut registry, &mut jobs);
-        archive.open_sectors(|_| async { true });
+        archive.open_sectors(None, |_| async { true });
         while !archive.ready() {
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
         }

@@ -59,7 +59,7 @@ fn contents(site: &Site) -> Vec<Vec<String>> {
         "versions" => "bucket, key, age, modified_ms, size_bytes, etag, ends",
         _ => "*",
     };
-    let tables = schema::tables(schema::SCHEMA).map(|(table, _)| table);
+    let tables = schema::tables_of(24).map(|(table, _)| table);
     tables.map(|table| rows(site, &format!("SELECT {} FROM {table}", columns(table)))).collect()
 }
 

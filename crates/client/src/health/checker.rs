@@ -6,10 +6,12 @@ use std::time::Duration;
 use daemon::Cache;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use proof::{Batch, DataRoot, SectorRoot};
+use protocol::calls::lanes::EndOfLane;
 use protocol::calls::question::{IsDecoded, Now};
 use protocol::calls::report::{Custody, CustodyOf};
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
-use protocol::{Committee, ReplicaId, SectorId, Stale, UnixTime};
+use protocol::{Committee, LaneId, ReplicaId, SectorId, Stale, UnixTime};
+use tokio::time::Instant;
 
 use super::file::{Condition, FileHealth, Footprint, ReplicaState, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
@@ -17,6 +19,8 @@ use super::remnants::Remnants;
 use crate::{Network, NoAnswer, ReadError, Reader};
 
 const SECTORS_AT_ONCE: usize = 8;
+/// However short slots are, far verifiers need this long to say that a lane has closed.
+const LEAST_LANE_WAIT: Duration = Duration::from_secs(1);
 
 /// Tells how files are doing. A folder's files share a few sectors, so each answer is reused for
 /// one slot.
@@ -208,8 +212,32 @@ impl HealthChecker {
         Ok(health)
     }
 
-    /// An answer that predates the file's segments is asked for again, from a quorum, whose answer
-    /// is no older than the receipt.
+    /// A receipt runs ahead of the ledger until its lane closes. So this asks a quorum until the
+    /// answer is no longer `short`, or was given after the close.
+    async fn caught_up<T, F: Future<Output = Result<T, NoAnswer>>>(
+        &self,
+        lane: LaneId,
+        ask: impl Fn() -> F,
+        is_short: impl Fn(&T) -> bool,
+    ) -> Result<T, NoAnswer> {
+        let slot = self.network.genesis().profile.slot();
+        let (deadline, mut is_closed) = (Instant::now() + self.timeout + 2 * slot, false);
+        while Instant::now() < deadline {
+            let answer = ask().await?;
+            if is_closed || !is_short(&answer) {
+                return Ok(answer);
+            }
+            let end = EndOfLane(lane);
+            is_closed = self
+                .network
+                .ask_until(Committee::quorum, &end, slot.max(LEAST_LANE_WAIT))
+                .await
+                .is_ok();
+        }
+        Err(NoAnswer::Timeout)
+    }
+
+    /// An answer that predates the file's segments is asked for again.
     async fn custody(
         &self,
         id: SectorId,
@@ -230,7 +258,11 @@ impl HealthChecker {
         };
         match self.custody.get((id, 0, asked), ask(enough)).await? {
             Some((custody, _)) if custody.segments < needed => {
-                self.custody.get((id, needed, Asked::Quorum), ask(Committee::quorum)).await
+                let lane = LaneId { sector: id, segment: needed - 1 };
+                let is_short =
+                    |it: &CustodyAt| it.as_ref().is_some_and(|it| it.0.segments < needed);
+                let again = self.caught_up(lane, || ask(Committee::quorum), is_short);
+                self.custody.get((id, needed, Asked::Quorum), again).await
             }
             found => Ok(found),
         }
@@ -304,8 +336,11 @@ impl HealthChecker {
             !saved.is_complete && saved.batches.last().is_none_or(|it| it.end_page() < end_page)
         };
         match self.saved_batches.get((sector, segment, 0), ask(Committee::one_honest)).await? {
-            Some(saved) if is_short(&saved) => {
-                self.saved_batches.get((sector, segment, end_page), ask(Committee::quorum)).await
+            saved if saved.as_deref().is_none_or(is_short) => {
+                let is_short = |saved: &SavedBatches| saved.as_deref().is_some_and(is_short);
+                let again =
+                    self.caught_up(LaneId { sector, segment }, || ask(Committee::quorum), is_short);
+                self.saved_batches.get((sector, segment, end_page), again).await
             }
             found => Ok(found),
         }

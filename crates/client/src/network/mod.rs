@@ -4,6 +4,7 @@ mod canvass;
 mod certify;
 mod committee;
 mod demand;
+mod lanes;
 mod submit;
 mod tails;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use client::Network;
-use protocol::{Action, Credits, Lane, Peer, PublicKey, Verifier};
+use protocol::{Action, Credits, Peer, PublicKey, TrafficClass, Verifier};
 use tokio::time::sleep;
 
 use super::act;
@@ -157,7 +157,7 @@ async fn hail(network: &Network, newcomer: &Peer) -> Result<()> {
     let mut why = String::new();
     for _ in 0..HAILS {
         let next_try = sleep(HAIL_PAUSE);
-        match network.client().warm(newcomer, Lane::Control, HAIL_PAUSE).await {
+        match network.client().warm(newcomer, TrafficClass::Control, HAIL_PAUSE).await {
             Ok(()) => return Ok(()),
             Err(error) => why = error.to_string(),
         }

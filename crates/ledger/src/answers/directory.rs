@@ -11,7 +11,7 @@ use crate::Ledger;
 impl Ledger {
     /// The contacts for a sector's certificate: its holders, and then other nodes. Those are spread
     /// evenly over the node ids, because one operator's nodes tend to have consecutive ids.
-    pub(super) fn contacts(&self, sector: SectorId, holders: [NodeId; REPLICAS]) -> Vec<Peer> {
+    pub(crate) fn contacts(&self, sector: SectorId, holders: [NodeId; REPLICAS]) -> Vec<Peer> {
         let nodes = &self.tables.nodes;
         let mut chosen = holders.to_vec();
         let others = (CONTACTS - REPLICAS) as u64;

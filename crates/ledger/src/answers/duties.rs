@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use proof::{Commitment, Dice, Layout, Pick, Seed, Tie, challenge};
+use proof::{Commitment, Dice, Pick, Seed, Tie, challenge};
 use protocol::calls::node::{Challenge, MaskedTarget, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
 use crate::rules::Draw;
-use crate::state::{BatchKey, Claim, Debut, Place, Purpose, Sector};
+use crate::state::{BatchKey, Debut, Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -80,7 +80,6 @@ impl Ledger {
         if saved.is_some_and(|saved| saved.from <= self.head.sampled_after) {
             return None;
         }
-        // A pad that an open round names can be gone only if its batch has been refused.
         let pad_root = self.pad(node, pad)?.root;
         let mask =
             pad.mask(&self.genesis().key, &self.tables.nodes[node].key, target.replica, &placed);
@@ -103,14 +102,8 @@ impl Ledger {
     }
 
     fn first_targets(&self, id: NodeId, debut: &Debut, seed: &Seed) -> Vec<Target> {
-        let Debut { claim, replica, ref segments, .. } = *debut;
+        let Debut { replica, ref segments, .. } = *debut;
         let key = &self.tables.nodes[id].key.0;
-        if let Claim::Batch { placed, pad } = claim {
-            let mut dice = Dice::new(seed, "first challenge of a batch", key);
-            let leaves = Layout::PAGE.leaves(placed.batch.pages);
-            let target = |_| Target::masked(replica, placed, pad, dice.below(leaves));
-            return (0..challenge::FIRST_LEAVES_PER_SEGMENT).map(target).collect();
-        }
         let leaves =
             challenge::first(seed, key, replica.sector.0, segments.clone(), &self.layout());
         leaves.into_iter().map(|leaf| Target::sealed(replica, segments.end, leaf)).collect()

@@ -3,6 +3,7 @@
 mod clients;
 mod directory;
 mod duties;
+mod lanes;
 mod nodes;
 mod people;
 mod release;

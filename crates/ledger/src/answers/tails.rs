@@ -5,8 +5,8 @@ use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf, Uncertified,
 };
 use protocol::{
-    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, PublicKey, REPLICAS, ReplicaId,
-    Saved, SavedReplica, SectorId, Stage, TailSegment,
+    Contents, Form, LaneId, NodeId, PadId, PadInfo, PadState, PlacedBatch, PublicKey, REPLICAS,
+    ReplicaId, Saved, SavedReplica, SectorId, Stage, TailSegment,
 };
 
 use super::Answers;
@@ -15,7 +15,8 @@ use crate::rules::Holder;
 use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch};
 
 impl Ledger {
-    /// What the network certifies for a batch: nothing yet, saved, or never.
+    /// What the network certifies for a batch: nothing yet, saved, or never. The ledger does not know
+    /// whether a lane's batch passed its first challenge, so it names only sealed copies of it.
     pub fn saved_batch(&self, asked: &CertifyBatch) -> Option<Result<Saved, Uncertified>> {
         let CertifyBatch { sector: id, placed: PlacedBatch { segment, batch } } = *asked;
         if self.tables.sectors.get(id).is_none_or(|sector| sector.segments <= segment) {
@@ -28,8 +29,8 @@ impl Ledger {
         if !self.tables.batches.contains(BatchKey { first_page: 0, ..key }) {
             return Some(Err(Uncertified::Forgotten));
         }
-        let filling = self.tables.tails.get(id).and_then(|tail| tail.filling());
-        let may_come = filling.is_some_and(|(at, end)| at == segment && end <= batch.first_page);
+        let lane = self.lane(LaneId { sector: id, segment });
+        let may_come = lane.is_some_and(|lane| lane.chain.end_page <= batch.first_page);
         (!may_come).then_some(Err(Uncertified::Refused))
     }
 
@@ -52,6 +53,10 @@ impl Ledger {
             || (0..REPLICAS).any(is_unchecked_repair);
         for (seat, replica) in certificate.replicas.iter_mut().enumerate() {
             if rests_on_a_repair || sector.sealed_segments(seat) <= segment {
+                // Only the previous rules challenged a batch before they listed it.
+                if saved.from > self.head.sampled_after {
+                    return None;
+                }
                 let number = seat as u32;
                 let node = self.tables.tails.get(id)?.replicas[&number].node;
                 *replica = SavedReplica {
@@ -104,12 +109,12 @@ impl Ledger {
             Some(_) if !self.is_filling(id, segment) => {
                 Stage::Complete(self.tables.tails[id].data_roots[segment as usize])
             }
+            _ if masked.is_none() => Stage::Unused,
             _ => Stage::Filling,
         };
-        let due = match masked {
-            Some(masked) => masked.due,
-            None => self.seal_due(self.tables.batch_appends[id].began),
-        };
+        let unused = self.tables.lanes.get(id).and_then(|lane| lane.unused);
+        let latest = unused.map(|unused| self.seal_due(unused.expires));
+        let due = masked.map(|it| it.due).or(latest).expect("a pad is lent to a tail or a lane");
         let seal = self.head.seals[sector.seal as usize];
         TailSegment { replica, segment, owner: sector.owner, seal, pad, due, stage }
     }

@@ -56,7 +56,8 @@ impl Ledger {
         let later_windows = tables.sectors.iter().map(|(_, sector)| {
             profile.price(sector.segments, sector.ends.0.saturating_sub(self.head.window.0))
         });
-        let appends = tables.batch_appends.iter().map(|(_, it)| it.escrow + it.surcharge);
+        let lanes =
+            self.lanes().map(|it| it.fees + it.unused.map_or(Credits::ZERO, |it| it.held()));
         let placing =
             self.rounds().filter(|round| matches!(round.purpose, Purpose::Placement { .. }));
         let fees = placing.map(|_| profile.prices.open_fee);
@@ -64,7 +65,7 @@ impl Ledger {
         let made_up = tables.arrears.iter().map(|(_, arrears)| arrears.made_up_segment_windows);
         let delayed = debts.chain(made_up).map(|it| profile.prices.segment_window.times(it));
         let owed: Credits =
-            this_window.chain(later_windows).chain(appends).chain(fees).chain(delayed).sum();
+            this_window.chain(later_windows).chain(lanes).chain(fees).chain(delayed).sum();
         assert_eq!(owed, self.head.escrow, "escrow");
     }
 
@@ -160,7 +161,11 @@ impl Ledger {
             if sector.segments > 0 {
                 let holding = &tables.holdings[seat.place];
                 assert_eq!(holding.sector, sector_id, "holding of node {id}");
-                assert!(holding.is_passing() || !open, "{sector_id} is open after a fault");
+                let is_closing = tables.lanes.get(sector_id).is_some_and(|lane| lane.ends_sector);
+                assert!(
+                    holding.is_passing() || !open || is_closing,
+                    "{sector_id} is open after a fault"
+                );
                 let unchecked = self.inspection(Scope::Backlog, seat.replica(sector_id)).is_some();
                 held.replicas += 1;
                 held.segments += u64::from(sector.sealed_at(seat.place));

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proof::{Commitment, SectorRoot};
-use protocol::{NodeId, PadId, ReplicaId, Scope, SectorId};
+use protocol::{Chain, LaneBatch, LaneId, NodeId, PadId, ReplicaId, Scope, SectorId};
 
-use crate::Ledger;
-use crate::state::{FreshBytes, FreshKey, PadUsage, PoolOf, Purpose, ReplicaTail, Tail};
+use crate::state::{
+    BatchKey, FreshBytes, FreshKey, MaskedSegment, PadUsage, PoolOf, Purpose, ReplicaTail, Tail,
+};
+use crate::{Lane, Ledger};
 
 impl Ledger {
     pub(super) fn assert_tails(&self) {
+        self.lanes().for_each(|lane| self.assert_lane(lane));
         self.assert_pads();
         self.assert_fresh();
         self.assert_checks_can_end();
@@ -36,6 +39,41 @@ impl Ledger {
         }
     }
 
+    /// A lane's chain is the batches that are listed, and all that it could still get is paid for.
+    fn assert_lane(&self, lane: &Lane) {
+        let id @ LaneId { sector: sector_id, segment } = lane.terms.id;
+        let (sector, is_used) = (&self.tables.sectors[sector_id], lane.chain.batches > 0);
+        assert!(self.tables.open.contains(sector_id), "{id:?} is in a closed sector");
+        assert_eq!(sector.segments, segment + u32::from(is_used), "{id:?} is not the last segment");
+        assert_eq!(self.filling(sector_id), is_used.then_some(segment), "{id:?} may be sealed");
+        assert_eq!(lane.terms.committee, *self.committee(), "{id:?} outlived its committee");
+        let nodes = sector.seats.map(|seat| self.tables.nodes[seat.node()].key);
+        assert_eq!(lane.terms.nodes.each_ref().map(|it| it.peer.key), nodes, "nodes of {id:?}");
+
+        let link = |chain: Chain, batch: proof::Batch| {
+            let key = BatchKey { sector: sector_id, segment, first_page: batch.first_page };
+            let commitments = self.tables.batches[key].commitments;
+            chain.then(id, &self.layout(), &LaneBatch { batch, is_last: false, commitments })
+        };
+        let listed = self.batches(sector_id, segment).into_iter().try_fold(Chain::EMPTY, link);
+        assert_eq!(listed, Some(lane.chain), "chain of {id:?}");
+
+        let is_awaited = lane.ends_sector
+            || lane.demand.is_some()
+            || !lane.tips.is_empty()
+            || !lane.excluded.is_empty()
+            || self.head.is_handover_due
+            || self.tables.leases.get(sector.owner).map(|lease| lease.id) != lane.terms.lease;
+        assert!(lane.is_frozen || !is_awaited, "{id:?} should be frozen");
+        assert!(lane.tips.len() < self.committee().quorum(), "{id:?} should be closed");
+
+        let free_pages = self.layout().shared_pages() - lane.chain.end_page;
+        assert!(lane.fees >= self.profile().batch_fee().times(free_pages), "fees of {id:?}");
+        let price = self.profile().price(1, sector.ends.0.saturating_sub(self.head.window.0));
+        let is_prepaid = lane.unused.map(|unused| unused.price >= price);
+        assert_eq!(is_prepaid, (!is_used).then_some(true), "price of {id:?}");
+    }
+
     /// A pad is lent exactly while one segment needs it.
     fn assert_pads(&self) {
         let mut needed = BTreeMap::<(NodeId, PadId), PadUsage>::new();
@@ -52,10 +90,14 @@ impl Ledger {
                 }
             }
         }
-        for (sector, append) in self.tables.batch_appends.iter() {
-            assert!(self.tables.open.contains(sector), "{sector} is closed with an append");
-            for (number, copy) in (0..).zip(append.copies).filter(|_| append.starts_segment()) {
-                need(copy.node, copy.pad, ReplicaId { sector, number }, append.placed.segment);
+        for Lane { terms, .. } in self.lanes().filter(|lane| lane.unused.is_some()) {
+            for (index, seat) in self.tables.sectors[terms.id.sector].seats.iter().enumerate() {
+                need(
+                    seat.node(),
+                    terms.nodes[index].pad,
+                    terms.id.replica(index),
+                    terms.id.segment,
+                );
             }
         }
 
@@ -98,7 +140,7 @@ impl Ledger {
         }
     }
 
-    /// Whatever an append or a seal still waits for has been asked of the verifiers.
+    /// Whatever a seal still waits for has been asked of the verifiers.
     fn assert_checks_can_end(&self) {
         let mut challenged: BTreeSet<_> = self.tables.debuts.keys().map(|(_, it)| it).collect();
         for round in self.rounds() {
@@ -107,12 +149,6 @@ impl Ledger {
             }
         }
         let mut checks = Vec::new();
-        for (sector, append) in self.tables.batch_appends.iter() {
-            for (number, copy) in (0..).zip(append.copies) {
-                let replica = ReplicaId { sector, number };
-                assert!(copy.has_passed || challenged.contains(&replica), "{replica} has no round");
-            }
-        }
         for (sector, tail) in self.tables.tails.iter() {
             for (&number, replica) in &tail.replicas {
                 checks.extend(
@@ -136,7 +172,7 @@ impl Ledger {
         let is_open = self.tables.open.contains(id);
         assert_eq!(SectorRoot::of(&tail.data_roots), sector.data_root, "data root of {id}");
         assert_eq!(tail.data_roots.len(), sector.segments as usize, "segments of {id}");
-        assert!(tail.filling().is_none() || is_open, "{id} is closed and filling");
+        assert!(tail.filling().is_none() || self.tables.lanes.contains(id), "{id} fills no lane");
 
         let mut needs_timer = !is_open && tail.replicas.values().all(|it| it.masked.is_empty());
         for (&number, replica_tail) in &tail.replicas {
@@ -160,9 +196,11 @@ impl Ledger {
             let is_checked = replica_tail.check.is_some();
             assert_eq!(is_committed && !is_paused, is_checked, "check of {replica}");
             needs_timer |= is_committed && is_paused;
-            let is_overdue = replica_tail.is_overdue(self.head.slots);
+            let is_overdue = replica_tail.is_overdue(self.head.slots, tail.filling());
             assert!(!is_overdue || !self.tables.holdings[place].is_passing(), "{replica} passes");
-            needs_timer |= is_overdue || replica_tail.unsealed().any(|it| it.commit.is_none());
+            let is_running =
+                |it: &MaskedSegment| it.commit.is_none() && self.head.slots < it.overdue_from;
+            needs_timer |= is_overdue || replica_tail.unsealed().any(is_running);
         }
         let has_timer = || self.tables.tail_timers.keys().any(|(_, sector)| sector == id);
         assert!(!needs_timer || has_timer(), "{id} will never be reviewed");

@@ -72,7 +72,7 @@ impl Ledger {
             let goes_alone = is_last_of_flood || self.attempts(replica).next().is_some();
             if !self.may_start(replica) {
                 // It would only block the queue. Any answer from one of the three, or their next
-                // strike, queues it again.
+                // strike, queues it again, and so does the close of its lane.
                 self.unqueue_repair(replica);
             } else if (goes_alone || !self.leave_to_successor(replica, dealer.most_dealt))
                 && let Some(node) = self.deal(dealer, replica, goes_alone)
@@ -97,7 +97,9 @@ impl Ledger {
     }
 
     pub(super) fn may_start(&self, replica: ReplicaId) -> bool {
-        self.has_a_source(replica.sector) && !self.is_reprieved(replica)
+        self.has_a_source(replica.sector)
+            && !self.is_reprieved(replica)
+            && !self.tables.lanes.contains(replica.sector)
     }
 
     fn dealer(&self, seed: &Seed) -> Dealer {

@@ -1,8 +1,7 @@
-//! First challenges.
+//! First challenges of sealed bytes. A batch has its own in its lane.
 //!
-//! A receipt waits for a batch's, so each has a round of its own at once. Repairs and background
-//! seals can come by the thousand, and a round costs every verifier milliseconds. So they queue for
-//! a few shared rounds, and all that are committed meanwhile share the next.
+//! Repairs and background seals can come by the thousand, and a round costs every verifier milliseconds.
+//! So they queue for a few shared rounds, and all that are committed meanwhile share the next.
 
 use std::collections::BTreeMap;
 
@@ -19,24 +18,13 @@ const SHARED_ROUNDS: usize = 4;
 const QUEUED_PER_ROUND: usize = 256;
 
 impl Ledger {
-    fn challenge_again(&mut self, node: NodeId, debut: Debut) {
-        if debut.claim.is_queued() {
-            self.queue_for_challenge(debut.replica);
-        } else {
-            self.open_round(Purpose::FirstChallenge(BTreeMap::from([(node, debut)]).into()));
-        }
-    }
-
     pub(super) fn queue_for_challenge(&mut self, replica: ReplicaId) {
         self.tables.debuts.insert((self.head.next_round, replica), ());
     }
 
     /// Those that have waited longest go first, and a node has one in a round.
     pub(super) fn challenge_queued(&mut self) {
-        let is_shared = |round: &&Round| match &round.purpose {
-            Purpose::FirstChallenge(all) => all.values().any(|debut| debut.claim.is_queued()),
-            _ => false,
-        };
+        let is_shared = |round: &&Round| matches!(round.purpose, Purpose::FirstChallenge(_));
         while self.tables.debuts.len() > 0
             && self.rounds().filter(is_shared).count() < SHARED_ROUNDS
         {
@@ -70,7 +58,7 @@ impl Ledger {
             {
                 self.seal_went_unheard(debut.replica);
             } else if judgement.is_void_for(node) {
-                self.challenge_again(node, debut.clone());
+                self.queue_for_challenge(debut.replica);
             } else {
                 self.pass_debut(debut, seed);
             }
@@ -80,7 +68,7 @@ impl Ledger {
     fn is_awaited(&self, &Debut { claim, replica, .. }: &Debut) -> bool {
         match claim {
             Claim::Repair => self.tables.repairs.contains(replica),
-            Claim::Batch { placed, .. } => self.is_appending(replica.sector, &placed),
+            Claim::Retired => false,
             Claim::Seal { serial } => {
                 self.seal_check(replica).is_some_and(|it| it.serial == serial)
             }
@@ -90,7 +78,7 @@ impl Ledger {
     fn fail_debut(&mut self, &Debut { claim, replica, .. }: &Debut) {
         match claim {
             Claim::Repair => self.refuse_repair(replica),
-            Claim::Batch { .. } => self.refuse_batch(replica.sector),
+            Claim::Retired => {}
             Claim::Seal { .. } => self.fail_seal_check(replica),
         }
     }
@@ -99,7 +87,7 @@ impl Ledger {
         let replica = debut.replica;
         match debut.claim {
             Claim::Repair => self.repair_challenged(debut, seed),
-            Claim::Batch { .. } => self.batch_challenged(replica),
+            Claim::Retired => {}
             Claim::Seal { .. } => self.advance_seal(replica, |it| it.challenged = true),
         }
     }

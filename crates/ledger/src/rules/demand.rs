@@ -1,7 +1,7 @@
 //! Demands: a node can tell labs and repairers from verifiers, so whoever it refuses has verifiers
 //! fetch the segment. Whatever passes that inspection is in an honest verifier's hands, for collection.
 
-use protocol::{PublicKey, Rejection, ReplicaId, Scope, SectorId};
+use protocol::{LaneId, PublicKey, REPLICAS, Rejection, ReplicaId, Scope, SectorId};
 
 use super::require;
 use super::retired::Holder;
@@ -27,48 +27,58 @@ impl Ledger {
         if repair.is_none() {
             self.own_sector(author, id)?;
         }
-        let replicas = self.holders_to_ask(id, segment, repair)?;
+        let lane = self.lane(LaneId { sector: id, segment });
+        require(lane.is_none_or(|lane| lane.demand.is_none()), Rejection::Busy)?;
+        let has_lane = lane.is_some();
+        // A receipt may have run ahead of the ledger.
+        let holders = match lane.is_some_and(|lane| lane.unused.is_some()) {
+            true => REPLICAS,
+            false => self.holders_to_ask(id, segment, repair.is_some())?.len(),
+        };
         if let Some(repair) = repair {
             self.check_demand_quota(repair)?;
             self.tables.repairs[repair].demands += 1;
         } else {
             let doublings = self.demand_doublings();
-            let fee = self.profile().prices.refusal_fee.times((replicas.len() as u64) << doublings);
+            let fee = self.profile().prices.refusal_fee.times((holders as u64) << doublings);
             self.debit(author, fee)?;
             self.credit_treasury(fee);
         }
-        // Verifiers read whole segments, so this one's contents must be final.
-        if self.is_filling(id, segment) {
-            self.complete_last_segment(id);
-        }
         let requester =
-            Some(Requester { key: author, since: self.head.tick, is_repairer: repair.is_some() });
-        for replica in replicas {
-            let inspection = self.inspection_of(Scope::Demand, replica, segment..segment + 1);
-            self.request(Inspection { requester, ..inspection });
+            Requester { key: author, since: self.head.tick, is_repairer: repair.is_some() };
+        // Verifiers read whole segments, so this one's contents must be final.
+        match has_lane {
+            true => self.freeze_lane(id).demand = Some(requester),
+            false => self.ask_holders(id, segment, requester),
         }
         Ok(())
+    }
+
+    pub(super) fn ask_holders(&mut self, id: SectorId, segment: u32, requester: Requester) {
+        for replica in self.holders_to_ask(id, segment, requester.is_repairer).unwrap_or_default() {
+            let inspection = self.inspection_of(Scope::Demand, replica, segment..segment + 1);
+            self.request(Inspection { requester: Some(requester), ..inspection });
+        }
     }
 
     fn holders_to_ask(
         &self,
         id: SectorId,
         segment: u32,
-        repair: Option<ReplicaId>,
+        is_repairer: bool,
     ) -> Result<Vec<ReplicaId>, Rejection> {
         // Rechecks keep asking a holder that has failed, so a repairer need not wait for it again.
         let could_serve = |holder: &Holder| {
             let has_failed = self.damage_of(holder.replica).confirmed.contains(segment);
             self.is_present(holder.node)
                 && self.real_segments(holder.replica).contains(segment)
-                && !(has_failed && repair.is_some())
+                && !(has_failed && is_repairer)
         };
         let holders = self.holders(id).filter(could_serve);
         let mut replicas: Vec<_> = holders.map(|holder| holder.replica).collect();
         require(!replicas.is_empty(), Rejection::NotFound)?;
         replicas.retain(|&replica| self.inspection(Scope::Demand, replica).is_none());
         require(!replicas.is_empty(), Rejection::Busy)?;
-        require(self.append_to(id, segment).is_none(), Rejection::Busy)?;
         Ok(replicas)
     }
 
@@ -80,8 +90,7 @@ impl Ledger {
     /// Whether this is a repairer's demand that will apply.
     pub(super) fn is_repairers_demand(&self, key: PublicKey, id: SectorId, segment: u32) -> bool {
         self.repair_by(key, id).is_some_and(|new| {
-            self.holders_to_ask(id, segment, Some(new)).is_ok()
-                && self.check_demand_quota(new).is_ok()
+            self.holders_to_ask(id, segment, true).is_ok() && self.check_demand_quota(new).is_ok()
         })
     }
 

@@ -76,8 +76,7 @@ impl Ledger {
         let telling = holding.is_passing() || node.refuses_to_serve(self.profile());
         let sector = &self.tables.sectors[holding.sector];
         let replica = sector.seat_at(place).filter(|_| telling)?.replica(holding.sector);
-        let filling = self.tables.tails.get(holding.sector).and_then(|tail| tail.filling());
-        let filling: SegmentSet = filling.map(|(segment, _)| segment).into_iter().collect();
+        let filling: SegmentSet = self.filling(holding.sector).into_iter().collect();
         let segment = draw_segment(dice, self.real_segments(replica) - filling)?;
         Some(self.inspection_of(Scope::Service, replica, segment..segment + 1))
     }

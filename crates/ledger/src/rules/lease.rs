@@ -1,4 +1,4 @@
-//! Leases, by which the holders of one key agree on who acts for it. The ledger only keeps the record.
+//! Leases, by which the holders of one key agree on who acts for it. Taking one freezes the key's lanes.
 
 use protocol::calls::question::Leeway;
 use protocol::{LEASE_TICKS, LeaseId, PublicKey, Rejection, Tick};
@@ -22,6 +22,7 @@ impl Ledger {
         let last = self.tables.leases.get(author).copied().unwrap_or_default();
         let until = self.head.tick.after(LEASE_TICKS);
         self.tables.leases.insert(author, Lease { id, until, is_awaited: false, ..last });
+        self.freeze_lanes(|_, lane| lane.terms.owner == author);
         Ok(())
     }
 

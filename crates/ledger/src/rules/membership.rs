@@ -151,17 +151,18 @@ impl Ledger {
         (next.verifiers[seat], next.epoch) = (new, sitting.epoch + 1);
         let most = (sitting.one_honest() - 1).max(1);
         require(next.newcomers_since(sitting).count() <= most, Rejection::Busy)?;
-        self.head.next_committee = Some(next);
+        (self.head.next_committee, self.head.is_handover_due) = (Some(next), false);
         Ok(())
     }
 
     pub(super) fn cancel_replacement(&mut self, author: PublicKey) -> Result<(), Rejection> {
         self.require_treasury(author)?;
+        self.head.is_handover_due = false;
         self.head.next_committee.take().map(drop).ok_or(Rejection::NotFound)
     }
 
     /// Applies the block with which consensus hands over. The key has gone to those who were named
-    /// before it, so they are seated before anything in it can name others.
+    /// before it, so they are seated before anything in it can name others. There must be no lanes.
     pub fn hand_over(
         &mut self,
         height: u64,
@@ -169,7 +170,7 @@ impl Ledger {
         transactions: &[Bytes],
     ) -> super::Applied {
         if let Some(next) = self.head.next_committee.take() {
-            self.head.committee = next;
+            (self.head.committee, self.head.is_handover_due) = (next, false);
         }
         self.apply(height, digest, transactions)
     }

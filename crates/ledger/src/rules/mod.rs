@@ -3,7 +3,6 @@
 //! Every rule checks all that it needs before it writes anything, so a rejected transaction leaves
 //! nothing behind but its outcome.
 
-mod batch;
 mod block;
 mod checked;
 mod copyset;
@@ -17,6 +16,7 @@ mod evidence;
 mod fast_forward;
 mod fresh;
 mod inspection;
+mod lane;
 mod lease;
 mod maintenance;
 mod membership;
@@ -27,6 +27,7 @@ mod placement;
 mod precheck;
 mod redemption;
 mod release;
+mod rent;
 mod repair;
 mod replacement;
 mod reserve;
@@ -133,10 +134,7 @@ impl Ledger {
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),
-            Action::AppendBatch(masked) => self.append_batch(author, &masked),
-            Action::CompleteSegment { sector, segment } => {
-                self.complete_own_segment(author, sector, segment)
-            }
+            Action::RetiredAppend | Action::RetiredCompletion => Err(Rejection::Malformed),
             Action::CommitSeals(commits) => self.commit_seals(author, &commits),
             Action::AnnounceMaintenance { node, windows } => {
                 self.announce_maintenance(author, node, windows)
@@ -144,6 +142,8 @@ impl Ledger {
             Action::Redeem(replicas) => self.redeem(author, &replicas),
             Action::AnnounceRelease(release) => self.announce_release(author, release),
             Action::Evict { node } => self.evict(author, node),
+            Action::OpenLane { lane, lease } => self.open_lane(author, lane, lease),
+            Action::Freeze(lane) => self.freeze_own_lane(author, lane),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
@@ -172,6 +172,9 @@ impl Ledger {
                 self.inspection(scope, replica).is_none_or(|it| it.has_vote(seat))
             }
             Vote::Started(_) => false,
+            Vote::Advance(lane, ref shown) => !self.wants_advance(seat, lane, shown),
+            Vote::Tip(lane, _) => !self.wants_tip(seat, lane),
+            Vote::Journal { id, replaces } => !self.wants_journal(seat, id, replaces),
         }
     }
 
@@ -186,6 +189,9 @@ impl Ledger {
                 self.inspected(seat, (scope, replica), serial, finding);
             }
             Vote::Started(run) => drop(self.head.runs.insert(seat, run)),
+            Vote::Advance(lane, shown) => self.advance_lane(seat, lane, &shown),
+            Vote::Tip(lane, shown) => self.count_tip(seat, lane, shown.as_ref()),
+            Vote::Journal { id, replaces } => self.begin_journal(seat, id, replaces),
         }
     }
 

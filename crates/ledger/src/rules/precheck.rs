@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use protocol::threshold::NetworkSignature;
-use protocol::{Action, NetworkKey, RoundOpened, Signed, Statement, Transaction, Vote};
+use protocol::{
+    Action, LaneId, Locked, NetworkKey, RoundOpened, Signed, Statement, Transaction, Vote,
+};
 use serde::Serialize;
 
 use crate::Ledger;
@@ -17,6 +19,8 @@ pub struct Precheck {
     transaction: Signed<Transaction>,
     /// If it is the block's first report of a beacon that the ledger has yet to learn.
     beacon: Option<(RoundOpened, NetworkSignature)>,
+    /// If it is the first to show a lock certificate of its lane.
+    lock: Option<(Locked, NetworkSignature)>,
 }
 
 /// A signature that has been checked.
@@ -35,20 +39,24 @@ impl Genuine {
     fn check(network: &NetworkKey, signed: &Signed<impl Statement>) -> Option<Self> {
         signed.is_genuine(network).then(|| Self::of_signed(network, signed))
     }
+
+    fn certified(
+        network: &NetworkKey,
+        statement: &impl Statement,
+        signature: &NetworkSignature,
+    ) -> Option<Self> {
+        network.signed(statement, signature).then(|| Self::of(network, statement, signature))
+    }
 }
 
 impl Precheck {
     /// Those that are genuine. Nothing inside a forged transaction is looked at.
     pub fn run(&self) -> Vec<Genuine> {
-        let Self { network, transaction, beacon } = self;
+        let Self { network, transaction, beacon, lock } = self;
         let Some(outer) = Genuine::check(network, transaction) else { return Vec::new() };
         let mut found = vec![outer];
-        if let Action::AppendBatch(masked) = &transaction.statement.action {
-            found.extend(masked.iter().map_while(|signed| Genuine::check(network, signed)));
-        }
-        if let Some((opened, beacon)) = beacon.filter(|(opened, it)| network.signed(opened, it)) {
-            found.push(Genuine::of(network, &opened, beacon));
-        }
+        found.extend(beacon.and_then(|(opened, it)| Genuine::certified(network, &opened, &it)));
+        found.extend(lock.and_then(|(locked, it)| Genuine::certified(network, &locked, &it)));
         found
     }
 }
@@ -58,13 +66,29 @@ impl Ledger {
     pub(super) fn prechecks(&self, transactions: &[Signed<Transaction>]) -> Vec<Precheck> {
         let is_wanted = |it: &&Signed<_>| !self.is_moot(it) && self.check_cheaply(it).is_ok();
         let wanted = transactions.iter().filter(is_wanted).cloned();
-        let mut rounds = BTreeSet::new();
+        let (mut rounds, mut lanes) = (BTreeSet::new(), BTreeSet::new());
         let precheck = |transaction| Precheck {
             network: self.genesis().key,
             beacon: self.new_beacon(&transaction).filter(|(opened, _)| rounds.insert(opened.round)),
+            lock: self.new_lock(&transaction, &mut lanes),
             transaction,
         };
         wanted.map(precheck).collect()
+    }
+
+    fn new_lock(
+        &self,
+        vote: &Signed<Transaction>,
+        lanes: &mut BTreeSet<LaneId>,
+    ) -> Option<(Locked, NetworkSignature)> {
+        match &vote.statement.action {
+            Action::Vote(Vote::Advance(id, shown) | Vote::Tip(id, Some(shown)))
+                if lanes.insert(*id) =>
+            {
+                Some((self.locked_by(*id, shown)?, shown.lock))
+            }
+            _ => None,
+        }
     }
 
     fn new_beacon(&self, report: &Signed<Transaction>) -> Option<(RoundOpened, NetworkSignature)> {
@@ -82,11 +106,15 @@ impl Ledger {
             || signed.is_genuine(network)
     }
 
-    pub(super) fn is_beacon(&self, opened: &RoundOpened, beacon: &NetworkSignature) -> bool {
+    pub(super) fn is_certified(
+        &self,
+        statement: &impl Statement,
+        signature: &NetworkSignature,
+    ) -> bool {
         let network = &self.genesis().key;
         self.prechecked
             .as_ref()
-            .is_some_and(|it| it.contains(&Genuine::of(network, opened, beacon)))
-            || network.signed(opened, beacon)
+            .is_some_and(|it| it.contains(&Genuine::of(network, statement, signature)))
+            || network.signed(statement, signature)
     }
 }

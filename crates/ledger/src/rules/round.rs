@@ -58,7 +58,7 @@ impl Ledger {
     fn accept_beacon(&mut self, seat: usize, id: RoundId, beacon: NetworkSignature) -> bool {
         let round = &self.tables.rounds[id];
         if round.beacon.is_none() && !round.forgers.contains(&seat) {
-            if self.is_beacon(&round.opened, &beacon) {
+            if self.is_certified(&round.opened, &beacon) {
                 self.tables.rounds[id].beacon = Some(beacon);
             } else {
                 self.tables.rounds[id].forgers.insert(seat);
@@ -108,8 +108,7 @@ impl Ledger {
         let awaited = if cut_off { 0 } else { committee.verifiers.len() - round.reports.len() };
         let reports: Vec<_> =
             round.reports.values().filter_map(|report| report.as_deref()).collect();
-        // A second chance at a first challenge is worth little, since seals are decoded too,
-        // and slots go on drawing a batch until it is sealed.
+        // A second chance at a first challenge is worth nothing, since the segments are decoded too.
         let needed = if round.is_slot() { committee.quorum() } else { committee.one_honest() };
         Judgement::of(&reports, committee.one_honest(), needed, awaited)
     }

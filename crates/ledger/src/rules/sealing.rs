@@ -99,7 +99,7 @@ impl Ledger {
         };
         // A node must not gain a whole further wait by keeping this check behind another. But slow
         // verifiers may have done that, so half of it is always left.
-        let slots_past_due = tail.slots_past_due(self.head.slots);
+        let slots_past_due = tail.slots_past_due(self.head.slots, self.filling(replica.sector));
         let patience = self.inspection_patience_slots();
         let stalled_from = self.head.slots.after(patience - slots_past_due.min(patience / 2));
         let progress = Progress::unchecked(commitment);
@@ -256,8 +256,9 @@ impl Ledger {
     /// An overdue replica misses in every slot until it is sealed or replaced. This comes after the
     /// slot's own results, so no sweep clears it.
     pub(super) fn fault_if_overdue(&mut self, replica: ReplicaId) {
-        let is_overdue =
-            self.replica_tail(replica).is_some_and(|it| it.is_overdue(self.head.slots));
+        let is_overdue = self
+            .replica_tail(replica)
+            .is_some_and(|it| it.is_overdue(self.head.slots, self.filling(replica.sector)));
         if is_overdue && let Some(seat) = self.seat_of(replica) {
             self.record_miss(seat.place, Cause::Overdue);
             self.default_on_seals((seat.node(), replica));

@@ -56,7 +56,7 @@ impl Ledger {
         self.update_fill_limits();
         self.forget_old_outcomes();
         self.refuse_overdue_repairs();
-        self.refuse_overdue_batches();
+        self.freeze_useless_lanes();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);
         }

@@ -1,4 +1,5 @@
-//! A tail's life. A segment starts with its first batch, fills, and is *complete*. Each node then
+//! A tail's life. A segment starts with its lane's first batch, and is *complete* when that closes.
+//! Each node then
 //! seals it (see `sealing.rs`), gets its pad back, and a window later the batches are forgotten.
 //!
 //! Whatever happens by the clock is done in [`Ledger::review_tail`]. A sector is reviewed only at
@@ -7,13 +8,11 @@
 use std::sync::Arc;
 
 use proof::{Batch, SectorRoot};
-use protocol::{PublicKey, REPLICAS, Rejection, ReplicaId, RoundId, SectorId, Tick};
+use protocol::{LaneBatch, LaneId, PadId, REPLICAS, ReplicaId, RoundId, SectorId, Tick};
 
-use super::require;
 use crate::Ledger;
 use crate::state::{
-    BatchAppend, BatchKey, FreshKey, MaskedSegment, PadUsage, ReplicaTail, SavedBatch, Sector,
-    SlotCount, Tail,
+    BatchKey, FreshKey, MaskedSegment, PadUsage, ReplicaTail, SavedBatch, Sector, SlotCount, Tail,
 };
 
 impl Ledger {
@@ -43,7 +42,12 @@ impl Ledger {
     }
 
     pub(crate) fn is_filling(&self, sector: SectorId, segment: u32) -> bool {
-        self.tables.tails.get(sector).is_some_and(|tail| tail.is_filling(segment))
+        self.filling(sector) == Some(segment)
+    }
+
+    /// See [`Tail::filling`].
+    pub(crate) fn filling(&self, sector: SectorId) -> Option<u32> {
+        self.tables.tails.get(sector)?.filling()
     }
 
     /// The last tick for the seal of a segment that starts at this one, if every slot counts.
@@ -51,34 +55,27 @@ impl Ledger {
         start.after(self.profile().window_slots - 1)
     }
 
-    /// Saves a batch that has passed its checks.
-    pub(super) fn extend_tail(&mut self, id: SectorId, append: &BatchAppend) {
-        let (segment, batch) = (append.placed.segment, append.placed.batch);
-        if append.starts_segment() {
-            self.start_segment(id, append);
+    /// Lists further batches of a segment that has been started.
+    pub(super) fn extend_tail(&mut self, lane: LaneId, batches: &[LaneBatch]) {
+        let (LaneId { sector: id, segment }, from) = (lane, self.head.next_round);
+        for &LaneBatch { batch, commitments, .. } in batches {
+            let key = BatchKey { sector: id, segment, first_page: batch.first_page };
+            self.tables.batches.insert(key, SavedBatch { batch, commitments, from });
+            self.head.totals.masked_pages += REPLICAS as u64 * u64::from(batch.pages);
         }
-        let key = BatchKey { sector: id, segment, first_page: batch.first_page };
-        let commitments = append.copies.map(|copy| copy.commitment);
-        self.tables
-            .batches
-            .insert(key, SavedBatch { batch, commitments, from: self.head.next_round });
-        self.head.totals.masked_pages += REPLICAS as u64 * u64::from(batch.pages);
 
+        let end_page = self.tables.lanes[id].chain.end_page;
         let data_root = self.layout().data_root(&self.batches(id, segment));
         let tail = self.tail_mut(id);
         tail.data_roots.truncate(segment as usize);
         tail.data_roots.push(data_root);
         tail.filled_pages.truncate(segment as usize);
-        tail.filled_pages.push(batch.end_page());
+        tail.filled_pages.push(end_page);
         let data_root = SectorRoot::of(&tail.data_roots);
         self.change_sector(id, Sector { data_root, ..self.tables.sectors[id] });
-
-        if append.is_last || batch.end_page() >= self.layout().shared_pages() {
-            self.complete_last_segment(id);
-        }
     }
 
-    fn start_segment(&mut self, id: SectorId, append: &BatchAppend) {
+    pub(super) fn start_segment(&mut self, id: SectorId, pads: [PadId; REPLICAS]) {
         let mut sector = self.tables.sectors[id];
         if sector.segments == 0 {
             self.head.totals.saved_sectors += 1;
@@ -99,57 +96,28 @@ impl Ledger {
         self.review_at(filling_until, id);
         self.review_at(overdue_from, id);
         let due = self.seal_due(self.head.tick);
-        for (seat, copy) in sector.seats.iter().zip(append.copies) {
-            let (replica, segment) = (seat.replica(id), append.placed.segment);
-            let masked = MaskedSegment { pad: copy.pad, overdue_from, due, commit: None };
+        for (seat, pad) in sector.seats.iter().zip(pads) {
+            let (replica, segment) = (seat.replica(id), sector.segments - 1);
+            let masked = MaskedSegment { pad, overdue_from, due, commit: None };
             self.replica_tail_mut(replica).masked.insert(segment, masked);
-            self.add_fresh_masked(copy.node, replica, segment, copy.pad);
-            self.change_pool(copy.node);
+            self.add_fresh_masked(seat.node(), replica, segment, pad);
+            self.change_pool(seat.node());
         }
     }
 
-    /// Completing a segment again changes nothing.
-    pub(super) fn complete_own_segment(
-        &mut self,
-        author: PublicKey,
-        id: SectorId,
-        segment: u32,
-    ) -> Result<(), Rejection> {
-        let sector = self.own_sector(author, id)?;
-        if self.append_to(id, segment).is_some() {
-            self.tables.batch_appends[id].is_last = true;
-        } else if self.is_filling(id, segment) {
-            self.complete_last_segment(id);
-        } else {
-            require(segment < sector.segments, Rejection::NotFound)?;
-        }
-        Ok(())
-    }
-
-    /// The append in flight, if it is for this segment.
-    pub(super) fn append_to(&self, id: SectorId, segment: u32) -> Option<&BatchAppend> {
-        self.tables.batch_appends.get(id).filter(|append| append.placed.segment == segment)
-    }
-
-    /// Lets the nodes seal the segment that is filling, if any. No append to it may be in flight.
+    /// Lets the nodes seal the segment whose lane has closed.
     pub(super) fn complete_last_segment(&mut self, id: SectorId) {
-        if self.tables.tails.get(id).is_none_or(|tail| tail.filling_until.is_none()) {
-            return;
-        }
         self.tail_mut(id).filling_until = None;
         let sector = self.tables.sectors[id];
         self.leave_time_to_seal(id, sector.segments - 1);
         for seat in sector.seats {
             self.change_pool(seat.node());
         }
-        if sector.segments == self.profile().sector_segments {
-            self.close_sector(id);
-        }
     }
 
     /// Verifiers go on running the open slots while the ledger stalls, so those may all be settled
-    /// before a node can hear that this segment is complete. This moves the deadline only on an
-    /// insecure profile that keeps more than about five eighths of a window open.
+    /// before a node can hear that this segment is complete. This moves the deadline if the lane was slow
+    /// to close, or on an insecure profile that keeps more than about five eighths of a window open.
     fn leave_time_to_seal(&mut self, id: SectorId, segment: u32) {
         let later_slots = self.profile().sealing_slots();
         let earliest = self.head.slots.after(self.head.lap.open_slots + later_slots);
@@ -194,7 +162,9 @@ impl Ledger {
     }
 
     fn review_tail(&mut self, id: SectorId, oldest_slot: RoundId) {
-        self.stop_filling_if_due(id);
+        if self.tables.tails[id].filling_until.is_some_and(|until| until <= self.head.slots) {
+            self.freeze_lane(id);
+        }
         for number in self.tables.tails[id].replicas.keys().copied().collect::<Vec<_>>() {
             let replica = ReplicaId { sector: id, number };
             self.fail_stalled_check(replica);
@@ -208,22 +178,6 @@ impl Ledger {
             && let Some(tail) = self.tables.tails.remove(id)
         {
             self.tables.data_roots.insert(id, tail.data_roots[..].into());
-        }
-    }
-
-    fn stop_filling_if_due(&mut self, id: SectorId) {
-        let now = self.head.slots;
-        let Some(until) = self.tables.tails[id].filling_until.filter(|&until| until <= now) else {
-            return;
-        };
-        let patience = self.profile().append_patience_slots();
-        match self.tables.batch_appends.get_mut(id) {
-            None => self.complete_last_segment(id),
-            Some(_) if until.after(patience) <= now => self.refuse_batch(id),
-            Some(append) => {
-                append.is_last = true;
-                self.review_at(until.after(patience), id);
-            }
         }
     }
 

@@ -9,7 +9,7 @@ use protocol::{Action, Credits, PublicKey, Rejection, Signed, Transaction};
 
 use crate::Ledger;
 
-/// At full size honest payers send up to 170 KiB in a slot, nearly all of it batches at 1 KiB each.
+/// Honest payers mostly open lanes, at 1 KiB each: about 80 in a slot of the peak hour.
 const FREE_KIB_PER_SLOT: u32 = 256;
 
 /// How a transaction gets into a block.
@@ -74,6 +74,7 @@ impl Ledger {
             Action::CloseSector(id) => {
                 self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
             }
+            Action::Freeze(lane) => self.is_first_freeze(author, *lane),
             Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
             Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
             Action::CommitSeals(commits) => self.has_new_seal(author, commits),

@@ -88,14 +88,15 @@ impl Ledger {
         }
         for sector in self.sectors_ending_by(window) {
             self.end_term(sector);
-            if !self.awaits_a_seal(sector) {
+            if !self.awaits_a_seal(sector) && !self.tables.lanes.contains(sector) {
                 self.free_sector(sector);
             }
         }
     }
 
+    /// One whose first lane has yet to close has no replicas to settle.
     fn sectors_ending_by(&self, window: Window) -> Vec<SectorId> {
         let ended = self.tables.endings.keys().take_while(|(ends, _)| *ends <= window);
-        ended.map(|(_, sector)| sector).collect()
+        ended.map(|(_, id)| id).filter(|&id| self.tables.sectors[id].segments > 0).collect()
     }
 }

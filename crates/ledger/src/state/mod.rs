@@ -6,6 +6,7 @@ mod debt;
 mod fresh;
 mod holding;
 mod inspection;
+mod lane;
 mod lease;
 mod node;
 mod pad;
@@ -37,6 +38,8 @@ pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
+pub use lane::Lane;
+pub(crate) use lane::{Journal, Unused};
 pub(crate) use lease::Lease;
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
@@ -49,8 +52,7 @@ pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 pub(crate) use tail::{
-    BatchAppend, BatchKey, Commit, MaskedCopy, MaskedSegment, ReplicaTail, SavedBatch, SealCheck,
-    SlotCount, Tail,
+    BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
 };
 
 use crate::{Genuine, RULES_VERSION};
@@ -84,6 +86,8 @@ pub(crate) struct Head {
     pub(crate) lap: Lap,
     pub(crate) committee: Committee,
     pub(crate) next_committee: Option<Committee>,
+    /// Whether consensus is only waiting for the lanes to close before it hands over.
+    pub(crate) is_handover_due: bool,
     /// The key that now has the treasury's powers and takes the fees.
     pub(crate) treasury: PublicKey,
     /// The key that the treasury has named as its successor, until that key accepts.
@@ -257,8 +261,6 @@ tables! {
     /// Sectors that were open in a backup that release 0.1 restored. See [`PastRestores`].
     90 open_at_backup: SectorId => (),
     60 pads: PoolOf => PadPool,
-    /// At most one for each sector.
-    61 batch_appends: SectorId => BatchAppend,
     /// Shared, so that a change to one does not copy the others on its page.
     62 tails: SectorId => Arc<Tail>,
     63 batches: BatchKey => SavedBatch,
@@ -269,6 +271,10 @@ tables! {
     66 fresh: FreshKey => Fresh,
     /// Replicas with fresh bytes that lost their seats in this window.
     67 fresh_departed: ReplicaId => (),
+    /// The lanes that have not closed.
+    68 lanes: SectorId => Lane,
+    /// By verifier.
+    69 journals: PublicKey => Journal,
 }
 
 impl Ledger {
@@ -287,6 +293,7 @@ impl Ledger {
             lap: Lap::default(),
             committee: genesis.committee.clone(),
             next_committee: None,
+            is_handover_due: false,
             treasury: genesis.treasury,
             next_treasury: None,
             runs: BTreeMap::new(),

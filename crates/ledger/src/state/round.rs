@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use proof::Commitment;
 use protocol::threshold::NetworkSignature;
-use protocol::{
-    Miss, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window,
-};
+use protocol::{Miss, NodeId, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window};
 use serde::{Deserialize, Serialize};
 
 /// A round that is open: its beacon may be made, and it is not yet decided.
@@ -54,21 +52,12 @@ pub(crate) struct Debut {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
     Repair,
-    Batch {
-        placed: PlacedBatch,
-        pad: PadId,
-    },
+    /// Never made. It keeps the encoding of the next variant.
+    Retired,
     /// The check of a background seal that has this serial number.
     Seal {
         serial: u64,
     },
-}
-
-impl Claim {
-    /// Whether it shares a round with others, because no receipt waits for it.
-    pub(crate) fn is_queued(self) -> bool {
-        matches!(self, Self::Repair | Self::Seal { .. })
-    }
 }
 
 impl Purpose {

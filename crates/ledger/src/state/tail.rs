@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
-use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick};
+use protocol::{NodeId, PadId, REPLICAS, RoundId, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::Progress;
@@ -18,37 +18,6 @@ impl SlotCount {
     pub(crate) fn after(self, slots: u32) -> Self {
         Self(self.0 + u64::from(slots))
     }
-}
-
-/// A batch that is neither saved nor refused yet.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BatchAppend {
-    pub(crate) placed: PlacedBatch,
-    /// In the order of the seats.
-    pub(crate) copies: [MaskedCopy; REPLICAS],
-    /// The price of the segment's term, if this batch starts one.
-    pub(crate) escrow: Credits,
-    /// What is held besides, because pads are short. The treasury gets it if the batch is saved.
-    pub(crate) surcharge: Credits,
-    pub(crate) began: Tick,
-    /// Whether its segment is to be complete as soon as this append is decided.
-    pub(crate) is_last: bool,
-}
-
-impl BatchAppend {
-    pub(crate) fn starts_segment(&self) -> bool {
-        self.placed.batch.first_page == 0
-    }
-}
-
-/// One node's part in a [`BatchAppend`].
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MaskedCopy {
-    pub(crate) node: NodeId,
-    pub(crate) pad: PadId,
-    pub(crate) commitment: Commitment,
-    /// Whether it has passed its first challenge.
-    pub(crate) has_passed: bool,
 }
 
 /// Where a batch starts.
@@ -75,7 +44,7 @@ pub(crate) struct Tail {
     pub(crate) data_roots: Vec<DataRoot>,
     /// How many pages the batches in each segment fill.
     pub(crate) filled_pages: Vec<u32>,
-    /// While the last segment may get more batches, the time at which that ends.
+    /// While the last segment may get more batches, the time at which its lane is frozen.
     pub(crate) filling_until: Option<SlotCount>,
     /// By replica number, for seated and replaced replicas alike.
     pub(crate) replicas: BTreeMap<u32, ReplicaTail>,
@@ -135,14 +104,9 @@ pub(crate) struct SealCheck {
 }
 
 impl Tail {
-    /// The segment that may get more batches, and the page at which the next one starts.
-    pub(crate) fn filling(&self) -> Option<(u32, u32)> {
-        let pages = self.filling_until.and(self.filled_pages.last())?;
-        Some((self.filled_pages.len() as u32 - 1, *pages))
-    }
-
-    pub(crate) fn is_filling(&self, segment: u32) -> bool {
-        self.filling().is_some_and(|(filling, _)| filling == segment)
+    /// The segment whose lane has batches, and has not closed.
+    pub(crate) fn filling(&self) -> Option<u32> {
+        self.filling_until.map(|_| self.filled_pages.len() as u32 - 1)
     }
 
     /// How many pages are filled from this segment on.
@@ -175,8 +139,8 @@ impl ReplicaTail {
     }
 
     /// How long ago the first of its unsealed segments was due, unless it is overdue and so faulty.
-    pub(crate) fn slots_past_due(&self, now: SlotCount) -> u32 {
-        let first = self.unsealed().next().filter(|_| !self.is_overdue(now));
+    pub(crate) fn slots_past_due(&self, now: SlotCount, filling: Option<u32>) -> u32 {
+        let first = self.unsealed().next().filter(|_| !self.is_overdue(now, filling));
         first.map_or(0, |segment| now.0.saturating_sub(segment.overdue_from.0) as u32)
     }
 
@@ -190,9 +154,12 @@ impl ReplicaTail {
 
     /// Only a timely commit stops the clock. Otherwise a node could stay clear by committing again
     /// after every check that fails.
-    pub(crate) fn is_overdue(&self, now: SlotCount) -> bool {
-        self.unsealed().any(|segment| {
-            segment.overdue_from <= now && !segment.commit.is_some_and(|commit| commit.is_timely)
+    /// The segment that is `filling` cannot be sealed yet, however long its lane takes to close.
+    pub(crate) fn is_overdue(&self, now: SlotCount, filling: Option<u32>) -> bool {
+        self.masked.range(self.sealed_segments()..).any(|(&index, segment)| {
+            let is_stopped =
+                Some(index) == filling || segment.commit.is_some_and(|it| it.is_timely);
+            segment.overdue_from <= now && !is_stopped
         })
     }
 }

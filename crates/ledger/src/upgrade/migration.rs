@@ -1,6 +1,12 @@
 //! The one migration, from release 0.1's records to today's. Each change of format edits it.
 
-use protocol::{Genesis, RULES_VERSION, Release};
+use std::ops::Range;
+
+use proof::Commitment;
+use protocol::{
+    Genesis, NodeId, PadId, PlacedBatch, PublicKey, RULES_VERSION, Release, ReplicaId, SectorId,
+    Window,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{previous, recode};
@@ -14,8 +20,8 @@ use crate::state::{
 /// Postcard cannot tell a changed record from an unchanged one: whoever changes one removes its
 /// table from this list, and converts its rows in [`migrate`].
 const UNCHANGED_TABLES: &[u8] = &[
-    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 22, 23, 24, 25, 26, 30, 31,
-    32, 40, 41, 50, 51, 60, 61, 63, 64, 65, 66, 67, 90,
+    1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 13, 14, 15, 16, 17, 20, 21, 22, 23, 24, 25, 26, 30, 31, 32,
+    40, 41, 50, 51, 60, 63, 64, 65, 66, 67, 90,
 ];
 
 /// How far apart release 0.1's histories start their ids, and their replica numbers.
@@ -35,11 +41,41 @@ pub(super) fn migrate(genesis: Genesis, mut old: previous::Ledger) -> Ledger {
     for (node, _) in old.tables.nodes.iter() {
         ledger.tables.releases.insert(recode(&node), Release::previous());
     }
+    migrate_rounds(&mut ledger, &old);
     migrate_copies(&mut ledger, &old);
     migrate_tails(&mut ledger, &old);
     // This covers every record, so verifiers that migrate differently cannot confirm each other.
     ledger.update_digest(&empty);
     ledger
+}
+
+/// The first challenges of batches are dropped, since winding down has refused those.
+fn migrate_rounds(ledger: &mut Ledger, old: &previous::Ledger) {
+    for (id, round) in old.tables.rounds.iter() {
+        let is_of_a_batch = match recode(&round.purpose) {
+            PreviousPurpose::FirstChallenge(debuts) => {
+                debuts.iter().any(|(_, claim, ..)| matches!(claim, PreviousClaim::Batch(..)))
+            }
+            PreviousPurpose::Slot(..) | PreviousPurpose::Placement(..) => false,
+        };
+        if !is_of_a_batch {
+            ledger.tables.rounds.insert(recode(&id), recode(round));
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum PreviousPurpose {
+    Slot(u32, u32),
+    FirstChallenge(Vec<(NodeId, PreviousClaim, ReplicaId, Range<u32>, Commitment)>),
+    Placement(SectorId, PublicKey, Window),
+}
+
+#[derive(Serialize, Deserialize)]
+enum PreviousClaim {
+    Repair,
+    Batch(PlacedBatch, PadId),
+    Seal(u64),
 }
 
 /// The kinds of retired copy that release 0.1 had. Only the first two took room on the ledger.
@@ -136,6 +172,7 @@ fn head(old: &previous::Head) -> Head {
         lap: recode(&old.lap),
         committee: recode(&old.committee),
         next_committee: recode(&old.next_committee),
+        is_handover_due: false,
         treasury: recode(&old.treasury),
         next_treasury: recode(&old.next_treasury),
         runs: old.runs.clone(),

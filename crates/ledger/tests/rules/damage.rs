@@ -32,8 +32,7 @@ impl Scene {
     fn with_a_masked_last_segment() -> Self {
         let mut world = World::new(6, 6);
         let sector = world.save(SECTOR_SEGMENTS - 1);
-        world.begin_segment(sector);
-        world.pass_batch_checks();
+        world.save_segment(sector);
         Self { first_holders: world.holders(sector), world, sector, ruined: BTreeSet::new() }
     }
 

@@ -42,9 +42,7 @@ fn every_credit_of_collateral_that_is_taken_has_its_reason() {
     let [forger, loser, _] = world.holders(sector);
     let stake = profile().prices.segment_collateral;
 
-    let pad = *world.free_pads(forger).last().unwrap();
-    world.must(&key("node", forger), Action::WithdrawPad(pad));
-    world.must(&key("node", forger), world.offering(forger, pad.0));
+    world.must(&key("node", forger), world.offering(forger, 100));
     world.inspect(Scope::Pad, Finding::Forged);
     assert_eq!(
         faults(&world, forger),

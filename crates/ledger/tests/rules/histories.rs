@@ -117,7 +117,7 @@ impl History {
             0..=7 => (0..=b % 4).for_each(|_| world.slot()),
             8 => world.report(world.next_slot(), None),
             9..=12 => {
-                world.pass_batch_checks();
+                world.give_tips();
                 world.seal_all_but(&[]);
                 world.pass_checks();
             }
@@ -213,8 +213,8 @@ impl History {
                 break;
             }
             let placed = self.world.next_segment(sector);
-            self.send(&payer(), self.world.appending_batch(sector, placed));
-            at_once.then(|| self.world.pass_batch_checks());
+            self.send(&payer(), self.world.opening_lane(sector));
+            at_once.then(|| self.world.advance(sector, placed));
         }
         at_once.then(|| self.world.seal_all_but(&[]));
     }

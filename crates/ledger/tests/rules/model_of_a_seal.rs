@@ -201,12 +201,19 @@ impl Model for Sealing {
             Property::<Self>::always("certified as sealed just when all three are", |_, run| {
                 run.is_certified(SEGMENT + 1) == run.seen.copies.iter().all(Attempt::has_passed)
             }),
-            Property::<Self>::always("what was saved stays certified", |model, run| {
-                let saved = run.world.batch_outcome(SECTOR, model.batch).and_then(Result::ok);
-                let are_sealed = saved.map(|it| it.replicas.map(|it| it.form == Form::Sealed));
-                run.is_certified(SEGMENT)
-                    && are_sealed == Some([0, 1, 2].map(|seat| run.is_sealed(seat)))
-            }),
+            Property::<Self>::always(
+                "a batch stays listed, and is certified once all have sealed it",
+                |model, run| {
+                    let saved = run.world.batch_outcome(SECTOR, model.batch).and_then(Result::ok);
+                    let are_sealed = saved.map(|it| it.replicas.map(|it| it.form == Form::Sealed));
+                    run.is_certified(SEGMENT)
+                        && run.world.is_kept(SECTOR, model.batch)
+                        && are_sealed
+                            == (0..REPLICAS)
+                                .all(|seat| run.is_sealed(seat))
+                                .then_some([true; REPLICAS])
+                },
+            ),
             Property::<Self>::always("no node may delete its only copy", |model, run| {
                 let fates = run.world.ask(FateOf((0..REPLICAS).map(replica).collect()));
                 let harmless = [Fate::Keep, Fate::Closed { segments: SEGMENT + 1 }];

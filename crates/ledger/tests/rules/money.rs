@@ -9,10 +9,11 @@ use crate::world::*;
 fn a_term_costs_its_price_and_pays_each_node_a_third_less_the_fee() {
     let mut world = World::new(3, 3);
     let sector = world.open_for(3);
-    // A window closes while the first segment is in flight, so it is not charged for that window.
-    world.begin_segment(sector);
+    // A window closes while the first lane is unused, so that window costs only rent.
+    world.top_up_pads();
+    world.open_lane(sector);
     world.windows(1);
-    world.pass_batch_checks();
+    world.advance(sector, world.next_segment(sector));
     world.grow(sector, 1);
     let paid_windows = world.sector(sector).ends.0 - 1;
     world.windows(paid_windows);
@@ -22,7 +23,8 @@ fn a_term_costs_its_price_and_pays_each_node_a_third_less_the_fee() {
     assert_eq!(world.ask(Locate(sector)), None);
     assert_eq!(world.ask(FateOf(vec![ReplicaId { sector, number: 1 }])), [Fate::Released]);
     let price = profile().price(2, paid_windows);
-    assert_eq!(world.balance(&payer()), FUNDS - profile().prices.open_fee - price);
+    let fees = profile().prices.open_fee + profile().lane_rent().share(1, 2);
+    assert_eq!(world.balance(&payer()), FUNDS - fees - price);
     assert_eq!(world.node(0).balance, price.share(98, 300));
     assert_eq!((world.status().escrow, world.status().sealed_bytes), (Credits(0), 0));
 
@@ -111,9 +113,10 @@ fn what_cannot_be_paid_for_is_rejected_with_the_price() {
     let balance = Credits(5);
     let all_but_five = world.balance(&payer()) - balance;
     world.must(&payer(), Action::Transfer { to: treasury().public(), amount: all_but_five });
-    let price = profile().price(1, world.sector(sector).ends.0);
+    let fees = profile().batch_fee().times(world.ledger.layout().shared_pages());
+    let price = profile().price(1, world.sector(sector).ends.0) + profile().lane_rent() + fees;
     world.top_up_pads();
-    let append = world.appending_batch(sector, world.next_segment(sector));
+    let append = world.opening_lane(sector);
     world.rejects(&payer(), append, Rejection::Unaffordable { price, balance });
     let price = Credits(u64::MAX);
     let transfer = Action::Transfer { to: treasury().public(), amount: price };

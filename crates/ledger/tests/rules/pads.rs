@@ -13,26 +13,21 @@ fn slower_seal() -> seal::Params {
 }
 
 #[test]
-fn a_pad_that_is_unchecked_lent_unknown_or_another_nodes_is_rejected() {
+fn a_lane_is_lent_only_pads_that_are_checked_and_free() {
     let mut world = World::on(profile(), 3, 3);
-    (0..3).for_each(|node| world.add_pads(node, 0..2));
-    world.add_pads(1, 2..3);
-    world.must(&key("node", 0), world.offering(0, 3));
-    let (taken, _) = world.save_tail();
-    let sector = world.open();
-    let with_pad = |world: &World, sector, pad| {
-        let holders = world.holders(sector);
-        let mut masked = world.masking(sector, world.next_batch(sector, 1));
-        masked[holders.iter().position(|&node| node == 0).unwrap()].pad = PadId(pad);
-        world.signed_by(holders, masked)
-    };
-    for pad in [0, 2, 3, 4] {
-        world.rejects(&payer(), with_pad(&world, sector, pad), Rejection::PadUnavailable);
-    }
-    // A segment keeps the pad of its first batch.
-    world.rejects(&payer(), with_pad(&world, taken, 1), Rejection::PadUnavailable);
+    world.add_pads(0, 0..1);
+    (1..3).for_each(|node| world.add_pads(node, 0..2));
+    world.must(&key("node", 0), world.offering(0, 1));
+    let [taken, sector] = [(); 2].map(|()| world.open());
+    world.open_lane(taken);
+    world.rejects(&payer(), world.opening_lane(sector), Rejection::PadUnavailable);
     world.rejects(&key("node", 0), Action::WithdrawPad(PadId(0)), Rejection::PadUnavailable);
-    world.must(&payer(), with_pad(&world, sector, 1));
+
+    world.inspect(Scope::Pad, Finding::Sound);
+    let lane = world.open_lane(sector);
+    let lent =
+        world.ledger.lane(lane).unwrap().terms.nodes.each_ref().map(|it| (it.pad, it.pad_root));
+    assert_eq!(lent, world.holders(sector).map(|node| (PadId(1), pad_root(node, PadId(1)))));
     world.ledger.assert_invariants();
 }
 
@@ -113,7 +108,7 @@ fn a_new_seal_is_used_once_nodes_have_pads_for_it_or_have_had_their_time() {
     idle.windows(2);
     let late = idle.open();
     assert_eq!(idle.sector(late).seal, slower_seal());
-    let with_old_pads = idle.appending_batch(late, batch_at(0, 0, 1));
+    let with_old_pads = idle.opening_lane(late);
     idle.rejects(&payer(), with_old_pads, Rejection::PadUnavailable);
 
     (0..3).for_each(|node| world.add_pads(node, 1..2));
@@ -130,17 +125,18 @@ fn pinning_a_pad_costs_a_whole_segment_and_more_as_pads_run_short() {
         let before = world.balance(&payer());
         world.save_batch(sector, 1);
         world.save_batch(sector, 1);
+        world.complete(sector, 0);
         prices.push(before - world.balance(&payer()));
         world.ledger.assert_invariants();
     }
     let (plentiful, short) = prices.split_at(PADS as usize / 2 + 1);
-    let one_segment = profile().price(1, profile().open_windows + 1);
+    let one_segment = profile().price(1, profile().open_windows + 1) + profile().batch_fee();
     assert!(plentiful.iter().all(|&price| price == one_segment), "{prices:?}");
     assert!(one_segment < short[0] && short.is_sorted_by(|a, b| a < b), "{prices:?}");
 
     // With every pad lent, more is rejected at once and nobody is faulted.
     let excess = world.open();
-    let action = world.appending_batch(excess, batch_at(0, 0, 1));
+    let action = world.opening_lane(excess);
     world.rejects(&payer(), action, Rejection::PadUnavailable);
     world.slots_sealing(2 * WINDOW_SLOTS, &[]);
     world.assert_no_faults_but(&[]);

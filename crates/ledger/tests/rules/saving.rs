@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proof::{Commitment, SectorRoot};
 use protocol::calls::question::{EndOfRepair, Fate, FateOf, Locate, SectorsOf};
-use protocol::calls::tails::{CertifyBatch, Uncertified};
+use protocol::calls::tails::CertifyBatch;
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::*;
 
@@ -39,46 +39,17 @@ fn nothing_is_certified_until_all_three_pass_both_checks() {
 }
 
 #[test]
-fn every_way_to_fail_refuses_for_good_and_returns_the_escrow_less_a_fee() {
-    let ways: [fn(&mut World, SectorId); 5] = [
-        |world, sector| {
-            let holder = world.holders(sector)[1];
-            world.conduct[holder as usize] = Conduct::Lacks(sector);
-        },
-        |world, _| world.fail_first_challenge(0, Miss::Openings(vec![3])),
-        |world, _| world.fail_first_challenge(2, Miss::Silent),
-        |world, sector| {
-            world.must(&payer(), Action::CloseSector(sector));
-        },
-        |world, _| (0..=profile().append_ticks).for_each(|_| world.slot()),
-    ];
-    for fail in ways {
-        let mut world = World::new(3, 3);
-        let sector = world.open();
-        let before = world.balance(&payer());
-        let placed = world.begin_segment(sector);
-        fail(&mut world, sector);
-        world.pass_batch_checks();
-        assert_eq!(world.batch_outcome(sector, placed), Some(Err(Uncertified::Refused)));
-        assert_eq!(outcome(&world, sector, 1), Some(Err(Refused)));
-        assert_eq!(world.balance(&payer()), before - profile().prices.refusal_fee);
-        assert_eq!(world.ask(FateOf(vec![ReplicaId { sector, number: 0 }])), [Fate::Released]);
-        world.ledger.assert_invariants();
-    }
-}
-
-#[test]
 fn a_refusal_keeps_what_was_saved_before() {
     let mut world = World::new(3, 3);
     let sector = world.save(1);
     let replica = ReplicaId { sector, number: 0 };
-    let placed = world.begin_segment(sector);
+    let lane = world.open_lane(sector);
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Keep]);
-    world.fail_first_challenge(0, Miss::Silent);
+    world.must(&payer(), Action::Freeze(lane));
     assert_eq!(outcome(&world, sector, 2), Some(Err(Refused)));
     assert!(outcome(&world, sector, 1).unwrap().is_ok());
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Closed { segments: 1 }]);
-    world.rejects(&payer(), world.appending_batch(sector, placed), Rejection::Closed);
+    world.rejects(&payer(), world.opening_lane(sector), Rejection::Closed);
 }
 
 #[test]
@@ -118,15 +89,8 @@ fn a_listing_passes_over_no_sector_that_is_still_being_placed() {
 fn a_void_first_challenge_is_repeated_with_fresh_randomness() {
     let mut world = World::new(3, 3);
     let sector = world.open();
-    let placed = world.begin_segment(sector);
+    world.save_segment(sector);
     let first = |world: &World| world.ledger.rounds().find(|r| !r.is_slot()).unwrap().opened.round;
-    let old_beacon = world.beacon(first(&world));
-    world.report(first(&world), None);
-    assert_eq!(world.batch_outcome(sector, placed), None);
-    assert_ne!(world.beacon(first(&world)), old_beacon);
-    world.other_rounds();
-    assert!(world.batch_outcome(sector, placed).unwrap().is_ok());
-
     world.holders(sector).into_iter().for_each(|node| world.commit_seals(node));
     world.inspect(Scope::Seal, Finding::Sound);
     let old_beacons: Vec<_> = (0..REPLICAS)
@@ -159,9 +123,9 @@ fn a_fake_seal_costs_collateral_and_an_undelivered_one_does_not() {
 fn nobody_can_rewrite_saved_segments_or_act_for_another() {
     let mut world = World::new(4, 4);
     let sector = world.save(2);
-    let rewrite = PlacedBatch { segment: 1, ..world.next_segment(sector) };
-    world.rejects(&payer(), world.appending_batch(sector, rewrite), Rejection::Misplaced);
-    let append = world.appending_batch(sector, world.next_segment(sector));
+    let rewrite = Action::OpenLane { lane: LaneId { sector, segment: 1 }, lease: None };
+    world.rejects(&payer(), rewrite, Rejection::Misplaced);
+    let append = world.opening_lane(sector);
     world.rejects(&treasury(), append, Rejection::Unauthorised);
     world.rejects(&treasury(), Action::CloseSector(sector), Rejection::Unauthorised);
     let holders = world.holders(sector);

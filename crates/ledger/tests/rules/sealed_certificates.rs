@@ -39,10 +39,7 @@ fn assert_only_the_first_segment_is_sealed(world: &World, sector: SectorId, tail
         world.ledger.saved(&Certify { sector, segments: 1 }).unwrap().unwrap().segments(),
         1
     );
-    let replicas = world.batch_outcome(sector, tail).unwrap().unwrap().replicas;
-    assert!(replicas.iter().any(|replica| replica.form == Form::Masked), "{replicas:?}");
-    let [a, b, c] = replicas.map(|replica| replica.node);
-    assert!(a != b && b != c && c != a, "{replicas:?}");
+    assert_eq!(world.batch_outcome(sector, tail), None);
     assert_eq!(world.sector(sector).sealed_segments, 1);
     assert_eq!(world.ask(CustodyOf(sector)).unwrap().sealed_segments, 1);
 }
@@ -166,8 +163,7 @@ fn a_batch_is_not_certified_on_a_repair_that_was_only_sampled() {
     let (sector, tail) = with_a_sealed_segment_and_a_tail(&mut world);
     world.seal_all_but(&[world.holders(sector)[2]]);
     replace_seat(&mut world, sector, 0);
-    let replicas = world.batch_outcome(sector, tail).unwrap().unwrap().replicas;
-    assert_eq!(replicas.map(|replica| replica.number), [0, 1, 2]);
+    assert_eq!(world.batch_outcome(sector, tail), None);
 }
 
 #[test]

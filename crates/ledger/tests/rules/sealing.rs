@@ -166,8 +166,7 @@ fn every_seal_that_verifiers_could_not_get_must_be_shown() {
     let sector = world.save(1);
     let (node, replica) = (world.holders(sector)[0], ReplicaId { sector, number: 0 });
     for _ in 0..2 {
-        world.begin_segment(sector);
-        world.pass_batch_checks();
+        world.save_segment(sector);
         world.commit_seals(node);
         world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
     }
@@ -525,8 +524,7 @@ fn a_node_has_time_to_seal_and_to_commit_wherever_in_a_window_its_segment_become
     for start in 0..timing.window_slots {
         let mut world = world_timed_as(&timing);
         world.slots(start);
-        let (sector, _) = world.save_tail();
-        world.begin_batch(sector, 1);
+        world.save_tail();
         while world.stages(0) == [Stage::Filling] {
             world.slots(1);
         }
@@ -538,13 +536,14 @@ fn a_node_has_time_to_seal_and_to_commit_wherever_in_a_window_its_segment_become
 }
 
 #[test]
-fn stalling_an_append_gains_no_time_to_seal_on_the_built_in_profiles() {
+fn a_close_that_takes_an_eighth_of_a_window_gains_no_time_to_seal_on_the_built_in_profiles() {
     for timing in [Profile::rig(), Profile::production()] {
         let mut world = world_timed_as(&timing);
-        let (sector, _) = world.save_tail();
-        world.begin_batch(sector, 1);
+        world.save_tail();
+        world.gives_tips = false;
         world.slots(timing.window_slots * 5 / 8);
         assert_eq!(world.stages(0), [Stage::Filling]);
+        world.give_tips();
         world.slots(timing.window_slots - timing.window_slots * 5 / 8 - 1);
         world.assert_no_faults_but(&[]);
         world.slots(1);
@@ -555,14 +554,13 @@ fn stalling_an_append_gains_no_time_to_seal_on_the_built_in_profiles() {
 /// The open slots and the time to seal take over three eighths of each of these windows. The first
 /// is the shortest that a secure profile may have.
 #[test]
-fn stalling_an_append_gains_no_time_to_seal_where_much_of_a_window_is_open() {
+fn keeping_a_lane_open_gains_no_time_to_seal_where_much_of_a_window_is_open() {
     for (slot_ms, deadline_ms, window_slots) in [(1000, 500, 13), (800, 1200, 10), (100, 500, 54)] {
         let timing = Profile { slot_ms, deadline_ms, window_slots, ..profile() };
         let mut world = world_timed_as(&timing);
         // A window's last slots have fewer open behind them.
         world.slots(window_slots / 2);
-        let (sector, _) = world.save_tail();
-        world.begin_batch(sector, 1);
+        world.save_tail();
         world.slots(window_slots - 1);
         world.assert_no_faults_but(&[]);
         world.slots(1);

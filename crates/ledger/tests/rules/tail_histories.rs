@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use ledger::Answers;
 use proptest::prelude::*;
 use protocol::calls::node::Target;
-use protocol::calls::question::{Fate, FateOf, Locate};
+use protocol::calls::question::{Fate, FateOf, LeaseOf, Locate};
 use protocol::calls::tails::{Tails, Uncertified};
 use protocol::*;
 
@@ -42,8 +42,17 @@ impl TailHistory {
         let sector = SectorId(u64::from(a) % SECTORS);
         match kind % 16 {
             0..=1 => self.history.step((21, a, b)),
-            2..=11 => self.append(a, b),
-            12 => self.history.send(&payer(), Action::CompleteSegment { sector, segment: b % 3 }),
+            2..=9 => self.append(a, b),
+            10 => {
+                let after = self.history.world.ask(LeaseOf(payer().public()));
+                self.history.send(&payer(), Action::TakeLease { lease: LeaseId(b.into()), after });
+            }
+            // A Byzantine verifier may help it, by withholding its tips while another is cut off.
+            11 => {
+                self.history.world.give_tips();
+                self.history.world.gives_tips = b.is_multiple_of(2);
+            }
+            12 => self.history.send(&payer(), Action::Freeze(LaneId { sector, segment: b % 3 })),
             13 => self.history.send(&payer(), Action::Demand { sector, segment: b % 3 }),
             14 => self.history.send(&payer(), Action::Renew { sector, ends: Window(b % 40) }),
             _ => self.history.send(&payer(), Action::CloseSector(sector)),
@@ -62,9 +71,9 @@ impl TailHistory {
             _ => world.next_batch(info.id, 1 + how % 3),
         };
         self.batches.entry((info.id, placed)).or_default();
-        self.history.send(&payer(), world.appending_batch(info.id, placed));
+        self.history.send(&payer(), world.opening_lane(info.id));
         if !how.is_multiple_of(5) {
-            self.history.world.pass_batch_checks();
+            self.history.world.advance(info.id, placed);
         }
     }
 
@@ -145,6 +154,7 @@ impl TailHistory {
         let world = &self.history.world;
         for (&(sector, placed), before) in &mut self.batches {
             let now = world.batch_outcome(sector, placed).map(|it| it.map(|saved| saved.ends));
+            let now = now.or(world.is_kept(sector, placed).then(|| Ok(world.sector(sector).ends)));
             match (*before, now) {
                 (None, _) | (Some(Ok(_)), Some(Ok(_))) | (Some(Err(_)), Some(Err(_))) => {}
                 (Some(Ok(_)), Some(Err(Uncertified::Forgotten))) => {

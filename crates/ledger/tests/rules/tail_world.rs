@@ -3,6 +3,7 @@
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
 use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::node::Target;
+use protocol::calls::question::LeaseOf;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, Tails, TailsOf, Uncertified};
 use protocol::*;
 
@@ -89,57 +90,55 @@ impl World {
         }
     }
 
-    /// What the sector's three nodes would sign for a batch.
-    pub(crate) fn masking(&self, sector: SectorId, placed: PlacedBatch) -> [Masked; REPLICAS] {
-        let holders = self.holders(sector);
-        let seal = self.sector(sector).seal;
-        std::array::from_fn(|seat| {
-            let node = holders[seat];
-            let replica = ReplicaId { sector, number: seat as u32 };
-            let mut lent = self.tails(node).segments.into_iter();
-            let lent = lent.find(|it| (it.replica, it.segment) == (replica, placed.segment));
-            let mut free = self.tails(node).pads.into_iter();
-            let free = free.find(|pad| pad.state == PadState::Free && pad.seal == seal);
-            let pad = lent.map(|it| it.pad).or(free.map(|it| it.id));
-            Masked {
-                replica,
-                placed,
-                pad: pad.unwrap_or_default(),
-                commitment: masked_commitment(node, &placed),
-                expires: self.ledger.time().tick.after(10),
-            }
-        })
+    pub(crate) fn opening_lane(&self, sector: SectorId) -> Action {
+        let lane = LaneId { sector, segment: self.sector(sector).segments };
+        Action::OpenLane { lane, lease: self.ask(LeaseOf(payer().public())) }
     }
 
-    pub(crate) fn signed_by(&self, nodes: [u32; REPLICAS], masked: [Masked; REPLICAS]) -> Action {
-        let network = self.ledger.genesis().key;
-        let sign = |seat: usize| Signed::new(masked[seat], &network, &key("node", nodes[seat]));
-        Action::AppendBatch(Box::new(std::array::from_fn(sign)))
+    pub(crate) fn open_lane(&mut self, sector: SectorId) -> LaneId {
+        self.must(&payer(), self.opening_lane(sector));
+        LaneId { sector, segment: self.sector(sector).segments }
     }
 
-    pub(crate) fn appending_batch(&self, sector: SectorId, placed: PlacedBatch) -> Action {
-        self.signed_by(self.holders(sector), self.masking(sector, placed))
+    /// A batch with the commitments of its three nodes. It is the last only if it has to be.
+    pub(crate) fn committed(&self, sector: SectorId, placed: PlacedBatch) -> LaneBatch {
+        LaneBatch {
+            batch: placed.batch,
+            is_last: placed.batch.end_page() >= self.ledger.layout().shared_pages(),
+            commitments: self.holders(sector).map(|node| masked_commitment(node, &placed)),
+        }
     }
 
-    pub(crate) fn begin_batch(&mut self, sector: SectorId, pages: u32) -> PlacedBatch {
-        let placed = self.next_batch(sector, pages);
-        self.must(&payer(), self.appending_batch(sector, placed));
-        placed
+    /// These batches under a lock certificate, if they can follow those that the ledger has.
+    pub(crate) fn locked(&self, id: LaneId, batches: &[LaneBatch]) -> Option<LockedBatches> {
+        let (lane, layout) = (self.ledger.lane(id)?, self.ledger.layout());
+        let chain = batches.iter().try_fold(lane.chain, |it, next| it.then(id, &layout, next))?;
+        let lock = self.network_signature(&lane.terms.locked(chain));
+        Some(LockedBatches { first: lane.chain.batches, batches: batches.to_vec(), lock })
     }
 
-    pub(crate) fn pass_batch_checks(&mut self) {
-        self.other_rounds();
+    /// Tells the ledger of a batch, if it can come next in an unclosed lane.
+    pub(crate) fn advance(&mut self, sector: SectorId, placed: PlacedBatch) -> Option<PlacedBatch> {
+        let id = self.ledger.lane(LaneId { sector, segment: placed.segment })?.terms.id;
+        let locked = self.locked(id, &[self.committed(sector, placed)])?;
+        self.vote(self.voters[0], Vote::Advance(id, locked));
+        Some(placed)
     }
 
-    pub(crate) fn fail_first_challenge(&mut self, node: u32, miss: Miss) {
-        let round = self.ledger.rounds().find(|round| !round.is_slot()).unwrap().opened.round;
-        self.report(round, Some(vec![(NodeId(node), miss)]));
+    /// Every voter answers each freeze, with nothing beyond the ledger.
+    pub(crate) fn give_tips(&mut self) {
+        let frozen = self.ledger.lanes().filter(|lane| lane.is_frozen);
+        for lane in frozen.map(|lane| lane.terms.id).collect::<Vec<_>>() {
+            self.voters.clone().into_iter().for_each(|it| self.vote(it, Vote::Tip(lane, None)));
+        }
     }
 
     pub(crate) fn save_batch(&mut self, sector: SectorId, pages: u32) -> PlacedBatch {
-        let placed = self.begin_batch(sector, pages);
-        self.pass_batch_checks();
-        placed
+        let placed = self.next_batch(sector, pages);
+        if placed.batch.first_page == 0 {
+            self.open_lane(sector);
+        }
+        self.advance(sector, placed).expect("the batch fits")
     }
 
     /// A batch that fills the sector's next segment, whose root is then among [`world::data_roots`].
@@ -149,18 +148,16 @@ impl World {
         PlacedBatch { segment, batch: Batch::full(self.ledger.profile().segment_bytes(), root) }
     }
 
-    pub(crate) fn begin_segment(&mut self, sector: SectorId) -> PlacedBatch {
+    pub(crate) fn save_segment(&mut self, sector: SectorId) -> PlacedBatch {
         self.top_up_pads();
-        let placed = self.next_segment(sector);
-        self.must(&payer(), self.appending_batch(sector, placed));
-        placed
+        self.open_lane(sector);
+        self.advance(sector, self.next_segment(sector)).expect("the lane is empty")
     }
 
     /// Saves so many full segments, and has all three nodes commit to their seals.
     pub(crate) fn commit_segments(&mut self, sector: SectorId, segments: u32) {
         for _ in 0..segments {
-            self.begin_segment(sector);
-            self.pass_batch_checks();
+            self.save_segment(sector);
         }
         self.holders(sector).into_iter().for_each(|node| self.commit_seals(node));
     }
@@ -178,7 +175,7 @@ impl World {
     }
 
     pub(crate) fn complete(&mut self, sector: SectorId, segment: u32) {
-        self.must(&payer(), Action::CompleteSegment { sector, segment });
+        self.must(&payer(), Action::Freeze(LaneId { sector, segment }));
     }
 
     pub(crate) fn batch_outcome(
@@ -187,6 +184,14 @@ impl World {
         placed: PlacedBatch,
     ) -> Option<Result<Saved, Uncertified>> {
         self.ledger.saved_batch(&CertifyBatch { sector, placed })
+    }
+
+    pub(crate) fn is_kept(
+        &self,
+        sector: SectorId,
+        PlacedBatch { segment, batch }: PlacedBatch,
+    ) -> bool {
+        self.ask(BatchesOf { sector, segment }).is_some_and(|it| it.batches.contains(&batch))
     }
 
     /// The node commits every segment that it is asked to seal.

@@ -29,7 +29,7 @@ fn closing_a_sector_that_is_all_tail_keeps_it() {
     let (sector, placed) = world.save_tail();
     world.must(&payer(), Action::CloseSector(sector));
     assert_eq!(fate(&world, sector, 0), Fate::Closed { segments: 1 });
-    assert!(world.batch_outcome(sector, placed).unwrap().is_ok());
+    assert!(world.is_kept(sector, placed));
     let custody = world.ask(CustodyOf(sector)).unwrap();
     assert!(custody.keepers.iter().all(|keeper| keeper.passing && keeper.unsealed_segments == 1));
     let owed = |world: &World| world.ask(RosterOf { node: key("node", 0).public(), from: 0 }).owed;
@@ -133,7 +133,7 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     let forms = |world: &World| {
         world.batch_outcome(sector, placed).unwrap().unwrap().replicas.map(|it| it.form)
     };
-    assert_eq!(forms(&world), [Form::Masked; 3]);
+    assert_eq!(world.batch_outcome(sector, placed), None);
     assert_eq!(world.status().masked_bytes, 0);
 
     // Suspended collateral would keep the copy too, so that is settled first.
@@ -200,12 +200,12 @@ fn a_tail_is_renewed_with_its_sector() {
     let (sector, _) = world.save_tail();
     let renewal =
         |world: &World| Action::Renew { sector, ends: world.sector(sector).ends.after(10) };
-    world.begin_batch(sector, 1);
     assert_eq!(world.must(&payer(), renewal(&world)), Effect::Paid(profile().price(1, 10)));
-    world.pass_batch_checks();
-    world.must(&payer(), world.appending_batch(sector, batch_at(1, 0, 1)));
-    world.rejects(&payer(), renewal(&world), Rejection::Busy);
-    world.pass_batch_checks();
+    world.complete(sector, 0);
+    world.open_lane(sector);
+    assert_eq!(world.must(&payer(), renewal(&world)), Effect::Paid(profile().price(2, 10)));
+    world.ledger.assert_invariants();
+    world.advance(sector, batch_at(1, 0, 1));
     assert_eq!(world.must(&payer(), renewal(&world)), Effect::Paid(profile().price(2, 10)));
     world.ledger.assert_invariants();
 }
@@ -215,10 +215,11 @@ fn a_demand_completes_its_segment_and_a_node_that_withholds_it_is_faulty() {
     let mut world = World::with_pads(3);
     let (sector, _) = world.save_tail();
     let demand = Action::Demand { sector, segment: 0 };
-    world.begin_batch(sector, 1);
-    world.rejects(&payer(), demand.clone(), Rejection::Busy);
-    world.pass_batch_checks();
-    world.must(&payer(), demand);
+    world.gives_tips = false;
+    world.must(&payer(), demand.clone());
+    world.rejects(&payer(), demand, Rejection::Busy);
+    assert_eq!(world.ledger.inspections(Scope::Demand, ReplicaId::FIRST).count(), 0);
+    world.give_tips();
     assert!(world.ask(BatchesOf { sector, segment: 0 }).unwrap().is_complete);
 
     let replica = ReplicaId { sector, number: 2 };

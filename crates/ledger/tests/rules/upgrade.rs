@@ -1,18 +1,16 @@
 //! The vote that changes the rules, and nodes that stay on an earlier release.
 
 use bytes::Bytes;
-use ledger::Ledger;
 use ledger::upgrade::{Precheck, PreviousLedger, Ready};
 use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::release::ReleaseOf;
 use protocol::calls::tails::Uncertified;
 use protocol::{
-    Action, Finding, Profile, RULES_VERSION, Rejection, Release, ReplicaId, Scope, SegmentSet,
-    Signed, Tick, Vote,
+    Action, Form, Profile, RULES_VERSION, Rejection, Release, SectorId, SegmentSet, Signed,
 };
 
-use crate::tail_world::{self, PADS};
-use crate::world::{Conduct, FUNDS, SECTOR_SEGMENTS, World, key, payer, profile, treasury};
+use crate::tail_world;
+use crate::world::{Conduct, SECTOR_SEGMENTS, World, key, payer, profile, treasury};
 
 fn previous() -> PreviousLedger {
     PreviousLedger::new(World::new(0, 1).ledger.genesis().clone(), 9)
@@ -72,97 +70,54 @@ fn no_vote_counts_across_a_height_at_which_the_previous_release_checkpoints() {
     assert!(block(&mut ledger, &again));
 }
 
-/// A world whose blocks are recorded from the first.
-fn logged_world(profile: Profile, nodes: u32) -> World {
-    let mut world = World::on(profile, 0, nodes);
-    (world.ledger, world.log) = (Ledger::new(world.ledger.genesis().clone()), Some(Vec::new()));
-    world.must(&treasury(), Action::Issue { to: payer().public(), amount: FUNDS });
-    (0..nodes).for_each(|node| world.add_node(node, node));
-    world
-}
-
-fn recode<T: serde::de::DeserializeOwned>(value: &impl serde::Serialize) -> T {
-    codec::decode(&codec::encode(value)).unwrap()
-}
-
-/// Runs those blocks under the previous rules, and goes on from the migration of the result.
-fn replay_and_migrate(world: &mut World) {
+/// Runs recorded blocks under the previous rules, and goes on from the migration of the result.
+/// Today's rules could not make them, since they have ordered appends.
+fn migrated(profile: Profile, nodes: u32, blocks: &[Vec<Bytes>]) -> World {
+    let mut world = World::on(profile, nodes, nodes);
     let mut previous = PreviousLedger::new(world.ledger.genesis().clone(), 9);
-    // The previous rules also inspected each batch, and so numbered later inspections otherwise.
-    // This twin shows which votes they lack.
-    let mut twin = rules_9::Ledger::new(recode(world.ledger.genesis()));
-    for mut transactions in world.log.take().unwrap() {
-        for (_, asked) in twin.tables.inspections.iter() {
-            let (scope, replica, serial) = recode(&(asked.scope, asked.replica, asked.serial));
-            let vote =
-                Action::Vote(Vote::Inspected { scope, replica, serial, finding: Finding::Sound });
-            for voter in (0..2)
-                .filter(|_| matches!(scope, Scope::Retired | Scope::Seal | Scope::Pad))
-                .map(|it| key("verifier", it))
-            {
-                let mut transaction = world.sign(&voter, vote.clone()).statement;
-                transaction.expires = Tick(twin.head.tick.0).after(1);
-                let signed = Signed::new(transaction, &world.ledger.genesis().key, &voter);
-                transactions.insert(0, codec::encode(&signed).into());
-            }
-        }
-        block(&mut previous, &transactions);
-        let height = previous.height();
-        let digest = proof::Seed::of(&height.to_le_bytes()).0;
-        twin.apply_prechecked(height, digest, &transactions, <_>::default());
+    for transactions in blocks {
+        block(&mut previous, transactions);
     }
     world.ledger = previous.migrate();
     world.ledger.assert_invariants();
+    world
 }
 
 /// The previous release let one of these nodes delete its copy, and made the other keep its own.
 #[test]
 fn what_failed_repairs_left_under_the_previous_release_is_kept_and_listed_after_the_upgrade() {
-    let mut world = logged_world(profile(), 9);
-    let sector = world.save(SECTOR_SEGMENTS);
-    world.windows(1);
-    let [dead, also_dead, source] = world.holders(sector);
-    world.conduct[dead as usize] = Conduct::Dead;
-    world.conduct[also_dead as usize] = Conduct::Dead;
-    let segments = SegmentSet::only(2);
-    let damage = Action::ReportDamage { replica: ReplicaId { sector, number: 2 }, segments };
-    world.windows(profile().repair_after);
-    world.must(&key("node", source), damage);
-    let dealt = |node| Some((node, world.repairs_for(node).first()?.replica));
-    let repairs = Vec::from_iter((0..9).filter_map(dealt));
-    let held = [SegmentSet::only(0), SegmentSet::only(2)];
-    for (&(node, replica), held) in repairs.iter().zip(held) {
-        world.must(&key("node", node), Action::AbandonRepair { replica, held });
-    }
-
-    replay_and_migrate(&mut world);
-    let info = world.sector(sector);
-    assert_eq!(info.seats[2].unreadable, segments);
-    for (&(_, replica), held) in repairs.iter().zip(held) {
-        let copy = info.retired.iter().find(|it| it.replica == replica).unwrap();
-        assert_eq!(SegmentSet::first(SECTOR_SEGMENTS) - copy.placeholders, held);
-        assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Keep]);
-    }
-    assert_eq!(info.retired.len(), 2);
+    // Two holders die, the third reports that segment 2 is damaged, and both repairs are abandoned.
+    let blocks: Vec<_> = codec::decode(include_bytes!("../blocks/failed-repairs")).unwrap();
+    let world = migrated(profile(), 9, &blocks);
+    let info = world.sector(SectorId(0));
+    assert_eq!(info.seats[2].unreadable, SegmentSet::only(2));
+    let held = info.retired.iter().map(|it| SegmentSet::first(SECTOR_SEGMENTS) - it.placeholders);
+    let mut held = Vec::from_iter(held.map(|it| Vec::from_iter(it.iter())));
+    held.sort();
+    assert_eq!(held, [[0], [2]]);
+    let replicas = info.retired.iter().map(|it| it.replica).collect();
+    assert_eq!(world.ask(FateOf(replicas)), [Fate::Keep; 2]);
 }
 
-/// The blocks are made with today's rules, which order an append as the previous ones did.
 #[test]
 fn the_migration_refuses_an_append_in_flight_at_no_cost_and_the_saved_batch_is_sealed() {
-    let mut world = logged_world(tail_world::profile(), 3);
-    (0..3).for_each(|node| world.add_pads(node, 0..PADS));
-    let (sector, saved) = world.save_tail();
+    // A batch of three pages is saved, and the last block appends a whole segment.
+    let blocks: Vec<_> = codec::decode(include_bytes!("../blocks/append-in-flight")).unwrap();
+    let without = migrated(tail_world::profile(), 3, &blocks[..blocks.len() - 1]);
+    let mut world = migrated(tail_world::profile(), 3, &blocks);
+    assert!(world.tails(0).version > without.tails(0).version, "the append took no pad");
     let money = |world: &World| {
         (world.balance(&payer()), world.balance(&treasury()), world.status().escrow)
     };
-    let (before, certificate) = (money(&world), world.batch_outcome(sector, saved));
-    let in_flight = world.begin_segment(sector);
-    assert_ne!(money(&world), before);
+    assert_eq!(money(&world), money(&without));
+    assert!(world.ledger.rounds().all(|round| round.is_slot()));
 
-    replay_and_migrate(&mut world);
-    assert_eq!(money(&world), before);
+    let (sector, saved) = (SectorId(0), tail_world::batch_at(0, 0, 3));
+    let in_flight = world.next_segment(sector);
     assert_eq!(world.batch_outcome(sector, in_flight), Some(Err(Uncertified::Refused)));
-    assert_eq!(world.batch_outcome(sector, saved), certificate);
+    let copies = world.batch_outcome(sector, saved).unwrap().unwrap().replicas;
+    let masked = |node| (Form::Masked, tail_world::masked_commitment(node, &saved));
+    assert_eq!(copies.map(|it| (it.form, it.commitment)), world.holders(sector).map(masked));
     world.slots_sealing(2 * tail_world::WINDOW_SLOTS, &[]);
     assert_eq!(world.status().masked_bytes, 0);
     world.assert_no_faults_but(&[]);
@@ -191,10 +146,8 @@ fn a_node_on_an_earlier_release_is_paid_but_gets_no_sector_or_repair_until_it_up
 
 #[test]
 fn only_batches_from_before_the_upgrade_may_be_opened_untied_whatever_release_a_node_names() {
-    let mut world = logged_world(tail_world::profile(), 3);
-    (0..3).for_each(|node| world.add_pads(node, 0..PADS));
-    let (old, _) = world.save_tail();
-    replay_and_migrate(&mut world);
+    let blocks: Vec<_> = codec::decode(include_bytes!("../blocks/append-in-flight")).unwrap();
+    let (mut world, old) = (migrated(tail_world::profile(), 3, &blocks), SectorId(0));
     let announce = |world: &mut World, release: Release| {
         for node in 0..3 {
             world.must(&key("node", node), Action::AnnounceRelease(release.clone()));

@@ -23,7 +23,6 @@ pub(crate) const FUNDS: Credits = Credits(100_000_000);
 
 const HEAD_TABLE: u8 = 0;
 pub(crate) const ROUNDS_TABLE: u8 = 12;
-pub(crate) const INSPECTIONS_TABLE: u8 = 13;
 const OUTCOMES_TABLE: u8 = 15;
 
 /// How a node answers challenges.
@@ -46,14 +45,14 @@ pub(crate) struct World {
     pub(crate) conduct: Vec<Conduct>,
     /// The verifiers that vote, by their seats.
     pub(crate) voters: Vec<u32>,
+    /// Whether they answer each freeze at once, with nothing beyond the ledger.
+    pub(crate) gives_tips: bool,
     /// What their wall clocks show. Each [`World::slot`] advances it.
     pub(crate) clock: UnixTime,
     /// A node that does all that it owes after each slot, and that verifiers always find sound.
     pub(crate) unharmed: Option<u32>,
     /// Is shown the ledger before and after each block.
     pub(crate) watcher: Option<fn(&Ledger, &Ledger)>,
-    /// If set, it gets the transactions of each block.
-    pub(crate) log: Option<Vec<Vec<bytes::Bytes>>>,
     whole_key: Share,
     salt: u64,
 }
@@ -131,10 +130,10 @@ impl World {
             ledger,
             conduct: vec![],
             voters: vec![0, 1, 2, 3],
+            gives_tips: true,
             clock: UnixTime(1 << 40),
             unharmed: None,
             watcher: None,
-            log: None,
             whole_key,
             salt: 0,
         };
@@ -183,9 +182,12 @@ impl World {
         let check = |all: &[Precheck]| all.iter().flat_map(Precheck::run).collect();
         let watched = self.watcher.map(|watcher| (watcher, self.ledger.clone()));
         self.ledger.apply_prechecked(height, digest, &encoded, check);
-        self.log.iter_mut().for_each(|log| log.push(encoded.clone()));
         if let Some((watcher, before)) = watched {
             watcher(&before, &self.ledger);
+        }
+        if std::mem::take(&mut self.gives_tips) {
+            self.give_tips();
+            self.gives_tips = true;
         }
     }
 
@@ -258,7 +260,11 @@ impl World {
 
     pub(crate) fn beacon(&self, round: RoundId) -> NetworkSignature {
         let opened = self.ledger.round(round).expect("the round is open").opened;
-        SignatureShare::new(&opened, &self.ledger.genesis().key, &self.whole_key).signature
+        self.network_signature(&opened)
+    }
+
+    pub(crate) fn network_signature(&self, statement: &impl Statement) -> NetworkSignature {
+        SignatureShare::new(statement, &self.ledger.genesis().key, &self.whole_key).signature
     }
 
     pub(crate) fn summonses(&self, round: RoundId) -> Vec<Summons> {

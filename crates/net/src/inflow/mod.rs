@@ -16,7 +16,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
-use protocol::Lane;
+use protocol::TrafficClass;
 use tokio::time::Instant;
 
 use crate::wire::CONNECTION_WINDOW_BYTES;
@@ -93,8 +93,8 @@ impl Inflow {
     }
 
     /// For the end that makes calls.
-    pub(crate) fn from_server(lane: Lane) -> Self {
-        Self::new(false, if lane == Lane::Proof { PROOF_RESERVE } else { RESERVE })
+    pub(crate) fn from_server(lane: TrafficClass) -> Self {
+        Self::new(false, if lane == TrafficClass::Proof { PROOF_RESERVE } else { RESERVE })
     }
 
     fn new(is_server: bool, reserve: Allowance) -> Self {

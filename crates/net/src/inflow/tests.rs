@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::{Call, Lane, Peer, SecretKey};
+use protocol::{Call, Peer, SecretKey, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -25,7 +25,7 @@ mod unshipped {
 
     impl Call for Prove {
         const NAME: &'static str = "prove";
-        const LANE: Lane = Lane::Proof;
+        const CLASS: TrafficClass = TrafficClass::Proof;
         const MAX_REPLY_BYTES: usize = 30_000;
         type Reply = ();
     }
@@ -123,7 +123,7 @@ async fn short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_d
     tokio::spawn(crate::serve(listener, &key, router, limits));
     let socket = TcpStream::connect(&peer.address).await.unwrap();
     let connector = Connector::new(&SecretKey::generate());
-    let mut stream = connector.connect(socket, peer.key, Lane::Control).await.unwrap();
+    let mut stream = connector.connect(socket, peer.key, TrafficClass::Control).await.unwrap();
     let no_window = frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
     stream.write_all(&[PREFACE, &no_window].concat()).await.unwrap();
 
@@ -144,7 +144,9 @@ async fn short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_d
 
 #[tokio::test]
 async fn junk_ends_a_connection_on_any_lane_and_at_either_end() {
-    for lane in [Lane::Proof, Lane::Control, Lane::Bulk, Lane::Lease] {
+    for lane in
+        [TrafficClass::Proof, TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Lease]
+    {
         for (kind, junk) in junk() {
             let (listener, key, peer) = listen().await;
             let node = async {

@@ -17,7 +17,7 @@ async fn shake_hands(connector: Connector, acceptor: Acceptor) -> (bool, bool) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (accepted, _) = listener.accept().await.unwrap();
-    let dial = connector.connect(socket, victim().public(), Lane::Control);
+    let dial = connector.connect(socket, victim().public(), TrafficClass::Control);
     let ends = tokio::join!(dial, acceptor.accept(accepted));
     (ends.0.is_ok(), ends.1.is_ok())
 }
@@ -54,7 +54,8 @@ async fn a_server_that_sends_many_tickets_is_cut_off() {
         stream.flush().await?;
         stream.read_u8().await
     });
-    let mut stream = Connector::new(&key).connect(socket, key.public(), Lane::Proof).await.unwrap();
+    let mut stream =
+        Connector::new(&key).connect(socket, key.public(), TrafficClass::Proof).await.unwrap();
     let inflow = stream.inflow.clone();
     let _expected = inflow.expect(1 << 20);
     let error = stream.read_u8().await.unwrap_err();

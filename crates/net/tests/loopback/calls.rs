@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use net::{Client, Encoded, Error, Limits, Patience, Progress, Refusal, Router};
-use protocol::{Lane, Peer, SecretKey};
+use protocol::{Peer, SecretKey, TrafficClass};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::interval;
@@ -89,7 +89,7 @@ async fn dropping_a_call_cancels_its_handler() {
 #[tokio::test]
 async fn a_call_that_runs_out_of_time_may_have_been_delivered() {
     let ((_, peer), client) = (serve(Limits::default()).await, stranger());
-    client.warm(&peer, Lane::Bulk, PATIENCE).await.unwrap();
+    client.warm(&peer, TrafficClass::Bulk, PATIENCE).await.unwrap();
     let error = client.call(&peer, &Hang(zeros(1)), Duration::from_millis(50)).await.unwrap_err();
     assert_eq!((error.maybe_delivered(), error), (true, Error::TimedOut));
 }

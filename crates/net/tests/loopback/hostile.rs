@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use net::{Client, Error, Limits, Refusal};
-use protocol::{Lane, Peer, SecretKey};
+use protocol::{Peer, SecretKey, TrafficClass};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -120,7 +120,7 @@ async fn a_key_with_too_many_connections_loses_its_oldest() {
     let old = call(&Client::new(&key), &peer, Hang(zeros(1)));
     until(async || role.hanging() == 1).await;
 
-    Client::new(&key).warm(&peer, Lane::Bulk, PATIENCE).await.unwrap();
+    Client::new(&key).warm(&peer, TrafficClass::Bulk, PATIENCE).await.unwrap();
     assert!(matches!(old.await.unwrap(), Err(Error::Interrupted(_))));
 }
 
@@ -171,7 +171,7 @@ async fn a_dial_that_is_led_to_another_server_costs_the_caller_no_connection_the
     until(async || role.hanging() == 1).await;
 
     let misled = Peer { key: SecretKey::generate().public(), ..relay.peer.clone() };
-    assert_eq!(client.warm(&misled, Lane::Bulk, PATIENCE).await, Err(Error::WrongKey));
+    assert_eq!(client.warm(&misled, TrafficClass::Bulk, PATIENCE).await, Err(Error::WrongKey));
     until(async || relay.closed.load(SeqCst) == 1).await;
     ask(&client, &peer, Echo(zeros(1))).await.unwrap();
     assert!(!in_flight.is_finished());

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use net::{Client, Error, Limits, Principal, Router};
-use protocol::{Call, Lane, Peer, PublicKey, SecretKey};
+use protocol::{Call, Peer, PublicKey, SecretKey, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
@@ -23,7 +23,7 @@ macro_rules! call {
 
         impl Call for $call {
             const NAME: &'static str = $name;
-            const LANE: Lane = Lane::$lane;
+            const CLASS: TrafficClass = TrafficClass::$lane;
             const MAX_REQUEST_BYTES: usize = $max_bytes;
             const MAX_REPLY_BYTES: usize = $max_bytes;
             type Reply = $reply;

@@ -22,7 +22,7 @@ use itertools::Itertools;
 use proof::{
     Batch, CHUNK_BYTES, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot,
 };
-use protocol::{Certified, PadId, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Tick};
+use protocol::{Certified, PadId, PlacedBatch, ReplicaId, Saved, SectorId};
 use serde::{Deserialize, Serialize};
 
 use super::file;
@@ -88,10 +88,9 @@ impl BatchTrees {
 
 /// A batch that the ledger has not been seen to list.
 struct Unsaved {
-    owner: PublicKey,
-    /// When its signature expires, if it is certain that no verifier has ever looked at it. No
-    /// batch is saved without that, so this one has no receipt, whatever any ledger says.
-    unchallenged_until: Option<Tick>,
+    /// Whether it was written since the node started, and no leaf of it has been opened. No receipt
+    /// is made without that, so this batch has none, whatever any ledger says.
+    is_unopened: bool,
 }
 
 #[derive(Default)]
@@ -178,7 +177,7 @@ impl BatchStore {
         if is_saved {
             index.unsaved.remove(&key);
         } else if is_new || index.unsaved.contains_key(&key) {
-            index.unsaved.insert(key, Unsaved { owner: replica.owner, unchallenged_until: None });
+            index.unsaved.insert(key, Unsaved { is_unopened: false });
         }
         Ok(())
     }
@@ -203,7 +202,7 @@ impl BatchStore {
         replica: Replica,
         key: BatchKey,
         masked: &[u8],
-        expires: Option<Tick>,
+        is_new: bool,
     ) -> io::Result<Commitment> {
         let _no_scan = self.scanning.read().unwrap_or_else(PoisonError::into_inner);
         let page_roots = PageRoots::of(masked);
@@ -215,8 +214,8 @@ impl BatchStore {
             file.write_all(masked)?;
             file.sync_data()
         };
-        if let Some(held) = self.renew(&key, expires) {
-            // No quota counts a batch that is sent again, so it must not cost the disk a write.
+        let held = lock(&self.index).files.get(&key).cloned();
+        if let Some(held) = held {
             if !held.is_suspect.load(Ordering::Relaxed) && self.verify(&key).is_ok() {
                 return Ok(commitment);
             }
@@ -243,7 +242,7 @@ impl BatchStore {
         let mut index = lock(&self.index);
         if let Entry::Vacant(place) = index.files.entry(key) {
             place.insert(Arc::new(written));
-            let unsaved = Unsaved { owner: replica.owner, unchallenged_until: expires };
+            let unsaved = Unsaved { is_unopened: is_new };
             index.unsaved.insert(key, unsaved);
             drop(index);
         } else {
@@ -251,15 +250,6 @@ impl BatchStore {
             remove_with_marker(&written.path);
         }
         Ok(commitment)
-    }
-
-    /// The file of a batch that is already held, which is now kept for the new signature too.
-    fn renew(&self, key: &BatchKey, expires: Option<Tick>) -> Option<Arc<BatchFile>> {
-        let mut index = lock(&self.index);
-        if let Some(Unsaved { unchallenged_until: until, .. }) = index.unsaved.get_mut(key) {
-            *until = until.zip(expires).map(|(old, new)| old.max(new));
-        }
-        index.files.get(key).cloned()
     }
 
     fn take_blank(&self) -> io::Result<(PathBuf, File)> {
@@ -329,7 +319,7 @@ impl BatchStore {
     /// it is held.
     pub(crate) fn note_challenge(&self, key: &BatchKey) -> bool {
         let mut index = lock(&self.index);
-        index.unsaved.entry(*key).and_modify(|unsaved| unsaved.unchallenged_until = None);
+        index.unsaved.entry(*key).and_modify(|unsaved| unsaved.is_unopened = false);
         index.files.contains_key(key)
     }
 
@@ -446,44 +436,18 @@ impl BatchStore {
         lock(&self.index).files.keys().map(|key| key.placed.batch.size_bytes() as u64).sum()
     }
 
-    /// The weight of the unsaved batches that count against an owner in one of its replicas, and of
-    /// the unchallenged ones in that replica. A batch that was refused stays in the trash for days,
-    /// and a peer may be to blame, so a challenged batch counts only in its own replica.
-    pub(crate) fn unsaved_weights(
-        &self,
-        replica: &Replica,
-        weigh: impl Fn(&Batch) -> u64,
-    ) -> (u64, u64) {
-        let mut of_owner = 0;
-        let mut of_replica = 0;
+    /// The batches that are certain to have no receipt.
+    pub(crate) fn unopened(&self) -> Vec<BatchKey> {
         let index = lock(&self.index);
-        for (key, unsaved) in index.unsaved.iter().filter(|(_, it)| it.owner == replica.owner) {
-            let weight = weigh(&key.placed.batch);
-            let is_here = key.replica == replica.id;
-            let is_unchallenged = unsaved.unchallenged_until.is_some();
-            if is_here || is_unchallenged {
-                of_owner += weight;
-            }
-            if is_here && is_unchallenged {
-                of_replica += weight;
-            }
-        }
-        (of_owner, of_replica)
+        index.unsaved.iter().filter(|(_, it)| it.is_unopened).map(|(&key, _)| key).collect()
     }
 
-    /// Deletes the batches that no verifier has looked at and whose signatures expired before this
-    /// tick, and returns them.
-    pub(crate) fn delete_unchallenged(
-        &self,
-        expired_before: Tick,
-        _: DeletePermit,
-    ) -> Vec<BatchKey> {
+    /// Deletes those of these batches that are still unopened.
+    pub(crate) fn delete_unopened(&self, mut keys: Vec<BatchKey>, _: DeletePermit) {
         self.delete_chosen(|index| {
-            let is_dead =
-                |it: &Unsaved| it.unchallenged_until.is_some_and(|it| it < expired_before);
-            let dead = index.unsaved.iter().filter(|(_, it)| is_dead(it));
-            dead.map(|(&key, _)| key).collect()
-        })
+            keys.retain(|key| index.unsaved.get(key).is_some_and(|it| it.is_unopened));
+            keys
+        });
     }
 
     /// Deletes each replica's batches from the given segment on, and returns them.

@@ -16,7 +16,7 @@ use proof::{
     PageRoots, PageTree,
 };
 use protocol::calls::node::{Chunks, Target};
-use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
+use protocol::{NetworkKey, PublicKey, ReplicaId};
 
 pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
 pub(crate) use pads::{PadKey, PadStore};
@@ -107,20 +107,27 @@ impl MaskedStore {
         self.batches.size_bytes().div_ceil(self.layout.segment_bytes() as u64)
     }
 
-    /// Masks a batch with a pad that has just been checked, keeps the result durably, and checks all
-    /// of it, since verifiers only sample it. `expires`
-    /// is that of the signature for a new batch, and `None` for one that is being healed.
+    /// Masks a new batch, keeps the result durably, and checks all of it, since verifiers only sample it.
     pub(crate) fn mask(
         &self,
         replica: Replica,
         key: BatchKey,
         plaintext: &[u8],
-        expires: Option<Tick>,
+    ) -> Result<Commitment, StoreError> {
+        self.mask_and_keep(replica, key, plaintext, true)
+    }
+
+    fn mask_and_keep(
+        &self,
+        replica: Replica,
+        key: BatchKey,
+        plaintext: &[u8],
+        is_new: bool,
     ) -> Result<Commitment, StoreError> {
         let (mask, pad) = self.mask_and_pad(&replica, &key)?;
         let mut bytes = plaintext.to_vec();
         mask.apply(&pad, &mut bytes).map_err(|_| StoreError::Rotten)?;
-        let put = || self.batches.put(replica, key, &bytes, expires);
+        let put = || self.batches.put(replica, key, &bytes, is_new);
         let commitment = self.store.write_beside(bytes.len(), put)?;
         self.remove_mask(&key, &mask, &pad, &mut bytes)
             .then_some(commitment)
@@ -139,7 +146,7 @@ impl MaskedStore {
         key: BatchKey,
         plaintext: &[u8],
     ) -> Result<(), StoreError> {
-        self.mask(replica, key, plaintext, None)?;
+        self.mask_and_keep(replica, key, plaintext, false)?;
         self.unmask(&key)?;
         Ok(self.batches.mark_saved(&[key])?)
     }
@@ -321,6 +328,6 @@ mod tests {
         let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
         let placed = PlacedBatch { segment: 0, batch: Batch::of(0, &bytes).unwrap() };
         let key = BatchKey { replica: replica.id, placed, pad };
-        assert!(waits(&|| _ = masked.mask(replica, key, &bytes, None).unwrap()));
+        assert!(waits(&|| _ = masked.mask(replica, key, &bytes).unwrap()));
     }
 }

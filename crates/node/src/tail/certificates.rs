@@ -14,7 +14,7 @@ use net::Principal;
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::ListCertified;
 use protocol::{Certified, PublicKey, ReplicaId, Saved};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
 use crate::masked::BatchKey;
@@ -31,9 +31,11 @@ impl TailKeeper {
             // A batch that fills its segment has the data root as its hash.
             let is_shared = |key: &BatchKey| key.placed.batch.pages < self.store.layout().pages();
             let new: Vec<_> = saved.filter(|key| is_shared(key) && !kept.contains(key)).collect();
-            let fetches = stream::iter(new).map(|key| self.fetch_certificate(key));
+            // The ledger also keeps batches that got no certificate, and those must not hold up the rest.
+            let fetch = |key| timeout(self.profile().deadline(), self.fetch_certificate(key));
+            let fetches = stream::iter(new).map(fetch);
             let fetched: Vec<_> = fetches.buffer_unordered(CONCURRENT_FETCHES).collect().await;
-            kept.extend(fetched.into_iter().flatten());
+            kept.extend(fetched.into_iter().flatten().flatten());
             sleep(self.profile().slot() / 2).await;
         }
         std::future::pending().await

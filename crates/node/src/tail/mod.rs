@@ -1,6 +1,6 @@
 //! A node's tails: the segments that it holds masked until it has sealed them.
 //!
-//! A batch comes in through `intake`. The ledger then lists its segment, and for as long as it does,
+//! The ledger lists a segment when its lane opens, and batches come in through `intake`. From then on,
 //! `custody` keeps the masked pages whole while `sealing` replaces them. Meanwhile `supply` keeps
 //! pads on offer. All of them go only by the disk and the ledger's list, so they resume after a crash.
 
@@ -8,7 +8,7 @@ mod backlog;
 mod certificates;
 mod custody;
 mod intake;
-mod lending;
+mod lanes;
 mod sealing;
 mod stocktake;
 mod supply;
@@ -24,12 +24,12 @@ use fair::Turns;
 use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::Tails;
-use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
+use protocol::{LaneId, PadState, Profile, PublicKey, ReplicaId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use backlog::CheckBacklog;
-use lending::Promises;
+pub(crate) use lanes::may_grow;
 
 use crate::allowance::VerifierAllowances;
 use crate::masked::MaskedStore;
@@ -40,12 +40,9 @@ use crate::store::{Replica, Store, StoreError};
 use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long an owner is given to append a batch before its pad may be promised to another.
-const PROMISE_SLOTS: u32 = 3;
 const WAITING_PLACES: usize = 256;
 /// Masking mostly waits for a sync, and syncs that overlap share a flush of the disk.
 const MASKING_TURNS: usize = 32;
-const INQUIRIES: usize = 16;
 
 /// The parts of a node that a [`TailKeeper`] works with.
 pub(crate) struct Parts {
@@ -80,16 +77,12 @@ pub(crate) struct TailKeeper {
     listing: watch::Sender<Option<Arc<Tails>>>,
     /// Told when the machine's speed has been measured.
     measured: Notify,
-    promises: Mutex<Promises>,
+    /// Held while a batch is counted against the ration and added to its chain.
+    admitting: Mutex<()>,
     backlog: Mutex<CheckBacklog>,
-    /// This node's replicas of the sectors that it has been sent batches for.
-    seats: Mutex<HashMap<SectorId, Replica>>,
+    lanes: watch::Sender<HashMap<LaneId, Arc<lanes::Lane>>>,
     /// The segments whose owners are waiting for their seals.
     awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
-    /// For questions that the ledger answers at once.
-    inquiries: Turns<intake::Inquirer>,
-    /// For those about sectors that may not exist, whose answers may never come. Nobody waits for one.
-    doubtful_inquiries: Turns<()>,
     masking: Turns<PublicKey>,
     verifiers: Arc<VerifierAllowances>,
 }
@@ -120,13 +113,11 @@ impl TailKeeper {
             healing_pad_limit: Mutex::default(),
             retired: Mutex::default(),
             listing: watch::Sender::default(),
-            promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
+            admitting: Mutex::default(),
             backlog: Mutex::new(CheckBacklog::new(profile)),
             measured: Notify::new(),
-            seats: Mutex::default(),
+            lanes: watch::Sender::default(),
             awaited: watch::Sender::default(),
-            inquiries: Turns::new(INQUIRIES, WAITING_PLACES),
-            doubtful_inquiries: Turns::new(INQUIRIES, 0),
             masking: Turns::new(MASKING_TURNS, WAITING_PLACES),
             verifiers,
             network,
@@ -153,13 +144,10 @@ impl TailKeeper {
         loop {
             let known = self.listing().map(|listing| listing.version);
             let Ok(tails) = self.network.next_tails(known).await else { continue };
-            let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
-            let free: HashSet<_> = free.map(|pad| pad.id).collect();
             let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
             lock(&self.backlog).update(stages, Instant::now());
             lock(&self.retired).retain(|&id| tails.segments.iter().any(|it| it.replica == id));
             self.listing.send_replace(Some(Arc::new(tails)));
-            lock(&self.promises).retain(|pad| free.contains(&pad));
         }
     }
 
@@ -197,10 +185,17 @@ impl TailKeeper {
     ) {
         let mut unlisted = tail.clone();
         let TailSegment { replica, segment, .. } = *tail.borrow();
+        let keep = async {
+            _ = tail.clone().wait_for(|it| it.stage != Stage::Unused).await;
+            tokio::select! {
+                () = self.keep_masked(tail.clone()) => {}
+                never = self.keep_certificates(replica, segment) => match never {},
+                () = self.keep_sealed(tail.clone(), commits) => {}
+            }
+        };
         tokio::select! {
-            () = self.keep_masked(tail.clone()) => {}
-            never = self.keep_certificates(replica, segment) => match never {},
-            () = self.keep_sealed(tail, commits) => {}
+            () = keep => {}
+            never = self.host_lane(tail.clone()) => match never {},
             () = async { while unlisted.changed().await.is_ok() {} } => {}
         }
     }
@@ -208,11 +203,6 @@ impl TailKeeper {
     /// The ledger's latest list, unless it has not answered since the node started.
     pub(crate) fn listing(&self) -> Option<Arc<Tails>> {
         self.listing.borrow().clone()
-    }
-
-    /// Forgets what the ledger said about a sector, so that it is asked again.
-    pub(crate) fn forget_seat(&self, sector: SectorId) {
-        lock(&self.seats).remove(&sector);
     }
 
     /// The plaintext and the batches of a segment, from the node's own sealed copy.
@@ -258,7 +248,12 @@ impl TailKeeper {
 
     /// How many of the listed segments it has yet to seal.
     fn unsealed(&self, listing: &Tails) -> usize {
-        let tail = self.seated(listing);
+        // The ledger hears of a lane's first batch after the node has taken it.
+        let is_used = |it: &&TailSegment| {
+            let id = LaneId { sector: it.replica.sector, segment: it.segment };
+            it.stage != Stage::Unused || self.lanes.borrow().get(&id).is_some_and(|it| it.is_used())
+        };
+        let tail = self.seated(listing).filter(is_used);
         tail.filter(|it| self.store.segment(it.replica, it.segment).is_none()).count()
     }
 

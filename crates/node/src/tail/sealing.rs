@@ -99,7 +99,7 @@ impl TailKeeper {
                     listed.filter(|it| it.is_complete).ok_or(StoreError::NotHeld)?.batches;
                 self.sealed_root(tail, self.store.layout().data_root(&batches)).await?;
             }
-            Stage::Filling | Stage::Committed | Stage::Sealed => {}
+            Stage::Unused | Stage::Filling | Stage::Committed | Stage::Sealed => {}
         }
         Ok(())
     }

@@ -32,9 +32,7 @@ impl Node {
                 tracing::warn!(%error, "cannot prepare files for masked batches");
             }
             sleep(self.profile().slot()).await;
-            for key in self.reclaimer.delete_unchallenged_batches().await {
-                self.tails.forget_seat(key.replica.sector);
-            }
+            self.reclaimer.delete_omitted_batches().await;
             let earlier = std::mem::take(&mut progress);
             for place in self.sealed_and_unlisted() {
                 let so_far = earlier.get(&place).copied().unwrap_or(Progress::Unlisted(0));

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
+use protocol::calls::lanes::{Commit, EndOfLane, LaneEnd, LaneError, Open, TermsOf};
 use protocol::calls::question::*;
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches, Tails, TailsOf};
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
@@ -25,6 +26,11 @@ pub(crate) struct Book {
     tails: HashMap<PublicKey, Tails>,
     /// What verifiers 0 and 1 say of the tails, and sooner than the others, once they are frozen.
     frozen_tails: Option<HashMap<PublicKey, Tails>>,
+    pub(crate) lanes: HashMap<LaneId, LaneTerms>,
+    pub(crate) lane_ends: HashMap<LaneId, LaneEnd>,
+    /// Whether it gives lock shares. It does so on one node's word, and only for a whole chain.
+    pub(crate) locks: bool,
+    pub(crate) opened: Vec<Open>,
     /// By segment.
     pub(crate) batches: HashMap<u32, SegmentBatches>,
     /// Changes each statement of fates before it is signed.
@@ -60,10 +66,26 @@ pub(crate) fn router(
         }
         Ok(())
     });
+    let lock_share = share.clone();
     let router = router.route::<CertifyFates>(move |book: Shared, _, call: CertifyFates| {
         let statement = lock(&book).fates_for(call);
         let share = SignatureShare::new(&statement, &network, &share);
         async move { Some(Endorsed { statement, share }) }
+    });
+    let router = router.route::<Commit>(move |book: Shared, _, commit: Commit| {
+        let endorse = |statement| Endorsed {
+            share: SignatureShare::new(&statement, &network, &lock_share),
+            statement,
+        };
+        std::future::ready(lock(&book).locked(&commit).map(endorse))
+    });
+    let router = router.route::<Open>(|book: Shared, _, open| async move {
+        lock(&book).opened.push(open);
+        Ok(())
+    });
+    let router = answer(router, |book, TermsOf(id)| Some(book.lanes.get(&id).cloned()));
+    let router = answer(router, |book, EndOfLane(id)| {
+        Some(book.lane_ends.get(&id).cloned().unwrap_or(LaneEnd::Forgotten))
     });
     let router = answer(router, |book, Now| {
         Some(Time { tick: NOW.after(book.ticks_passed), window: Window(book.window) })
@@ -135,6 +157,15 @@ impl Book {
         let tails = self.tails.entry(node).or_default();
         tails.version += 1;
         edit(tails)
+    }
+
+    fn locked(&self, Commit(batches): &Commit) -> Result<Locked, LaneError> {
+        let last = batches.last().filter(|_| self.locks).ok_or(LaneError::Frozen)?.header.statement;
+        if batches[0].header.statement.index > 0 {
+            return Err(LaneError::Behind { next: 0 });
+        }
+        let chain = Chain { batches: batches.len() as u32, headers: last.hash(), ..Chain::EMPTY };
+        Ok(self.lanes[&last.lane].locked(chain))
     }
 
     /// Every pad is taken on trust.

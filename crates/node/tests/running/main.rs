@@ -1,7 +1,9 @@
 //! Whole nodes, on real sockets and disks, around one sector and a scripted ledger.
 
 mod deleting;
+mod lanes;
 mod ledger;
+mod owner;
 mod power_cut;
 mod precedence;
 mod reads;
@@ -10,6 +12,7 @@ mod tails;
 mod upkeep;
 mod uploads;
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -23,6 +26,7 @@ use daemon::lock;
 use futures::future::join_all;
 use ledger::Book;
 use node::{Config, GetVitals};
+use owner::{Masked, Upload};
 use proof::{Commitment, DataRoot, Layout, PAGE_BYTES, SectorRoot};
 use protocol::calls::node::*;
 use protocol::calls::tails::*;
@@ -43,6 +47,8 @@ struct Rig {
     genesis: Genesis,
     verifier: SecretKey,
     owner: SecretKey,
+    /// The headers that the owner has signed, by their segment and end page.
+    headers: Mutex<HashMap<(u32, u32), BatchHeader>>,
     nodes: Vec<Member>,
 }
 
@@ -87,7 +93,8 @@ impl Rig {
         std::fs::write(folder.path().join("network.json"), json).unwrap();
         let nodes = (0..4).map(|number| Member::new(&folder, number)).collect();
         let owner = SecretKey::generate();
-        let mut rig = Self { folder, book, genesis, verifier, owner, nodes };
+        let mut rig =
+            Self { folder, book, genesis, verifier, owner, nodes, headers: Mutex::default() };
         rig.open_sector();
         for node in 0..4 {
             rig.edit_tails(node, |tails| tails.seal = Some(rig.genesis.profile.seal));
@@ -205,12 +212,6 @@ impl Rig {
             expires: Tick(99),
         };
         book.terms.push((self.nodes[node].peer.key, terms));
-    }
-
-    async fn mask(&self, node: usize, call: MaskBatch) -> Result<Masked, NodeError> {
-        let signed = self.call(&self.owner, node, call).await?;
-        assert!(signed.is_genuine(&self.genesis.key) && signed.author == self.nodes[node].peer.key);
-        Ok(signed.statement)
     }
 
     /// Has the ledger list one segment, made of these batches, as the node's whole tail.
@@ -369,11 +370,11 @@ fn roots(segments: u32) -> Vec<DataRoot> {
     (0..segments).map(|index| DataRoot::of(&plaintext(index))).collect()
 }
 
-fn first_batch(segment: u32, bytes: Bytes) -> MaskBatch {
-    MaskBatch { sector: SECTOR, segment, first_page: 0, pad: None, bytes }
+fn first_batch(segment: u32, bytes: Bytes) -> Upload {
+    Upload { segment, first_page: 0, bytes }
 }
 
-fn full_batch(segment: u32) -> MaskBatch {
+fn full_batch(segment: u32) -> Upload {
     first_batch(segment, plaintext(segment))
 }
 

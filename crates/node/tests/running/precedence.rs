@@ -1,8 +1,7 @@
 //! What a node owes goes before what others ask of it, and strangers hold up nobody.
 
 use daemon::SideRuntime;
-use protocol::calls::question::Locate;
-use tokio::task::JoinSet;
+use protocol::calls::lanes::{ExpectLane, TermsOf};
 
 use super::ledger::{FUTURE_SECTOR, NOW};
 use super::*;
@@ -41,7 +40,7 @@ async fn a_peer_a_verifier_and_false_grants_all_give_way_to_a_seal_that_is_short
     let due = NOW.after(2 + 1000 / rig.genesis.profile.slot_ms);
     let tail = rig.tail(&batches, Stage::Complete(data_root(&batches)));
     rig.edit_tails(0, |tails| tails.segments = vec![TailSegment { seal, due, ..tail }]);
-    let is_sealing_late = async || rig.mask(0, full_batch(0)).await == Err(NodeError::Busy);
+    let is_sealing_late = async || rig.is_too_busy_for(4).await;
     until(is_sealing_late).await;
 
     let grant = Grant { batch: roots(1)[0], chunks: 0..1 };
@@ -64,20 +63,13 @@ async fn a_peer_a_verifier_and_false_grants_all_give_way_to_a_seal_that_is_short
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stranger_who_announces_a_future_sector_shuts_out_no_new_owner() {
+async fn a_stranger_who_announces_a_future_lane_costs_no_question_and_shuts_out_no_owner() {
     let rig = Rig::start().await;
     let stranger = net::Client::new(&SecretKey::generate());
-    let mut calls = JoinSet::new();
-    for _ in 0..150 {
-        let (stranger, node) = (stranger.clone(), rig.nodes[0].peer.clone());
-        calls.spawn(
-            async move { stranger.call(&node, &ExpectBatches(FUTURE_SECTOR), PATIENCE).await },
-        );
-    }
-    // A refusal shows that all the turns which it can get are taken.
-    assert_eq!(calls.join_next().await.unwrap().unwrap().unwrap(), Err(NodeError::Busy));
-    rig.wait_for_calls::<Locate>(16).await;
-    // The ledger's answers about the future sector time out after ten seconds, sixteen at a time.
-    let masking = until(async || rig.mask(0, full_batch(0)).await.is_ok());
-    timeout(Duration::from_secs(45), masking).await.expect("the owner waited behind the stranger");
+    let announcement = ExpectLane(LaneId { sector: FUTURE_SECTOR, segment: 0 });
+    let calls =
+        join_all((0..150).map(|_| stranger.call(&rig.nodes[0].peer, &announcement, PATIENCE)));
+    let (replies, masked) = tokio::join!(calls, rig.mask(0, full_batch(0)));
+    assert!(masked.is_ok() && !replies.contains(&Ok(Ok(()))));
+    assert_eq!(rig.book().times_asked::<TermsOf>(), 1);
 }

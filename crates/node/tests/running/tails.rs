@@ -3,7 +3,8 @@
 use deleting::AUDITS;
 use proof::{Batch, CHUNK_BYTES, PageRoots, Tie};
 use protocol::calls::directory::FindReplicas;
-use protocol::calls::question::{FateOf, Now, Redeemable, RedeemableBy, RosterOf};
+use protocol::calls::lanes::ExpectLane;
+use protocol::calls::question::{FateOf, Redeemable, RedeemableBy, RosterOf};
 
 use super::*;
 
@@ -23,7 +24,7 @@ impl Rig {
     pub(crate) async fn with_tail() -> (Self, [Masked; 2]) {
         let rig = Self::start().await;
         let first = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
-        let next = MaskBatch { first_page: 2, pad: Some(first.pad), ..first_batch(0, pages(2, 1)) };
+        let next = Upload { first_page: 2, ..first_batch(0, pages(2, 1)) };
         let batches = [first, rig.mask(0, next).await.unwrap()];
         for masked in &batches {
             assert!(rig.proves_masked(masked).await);
@@ -39,16 +40,6 @@ impl Rig {
         let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await;
         until(async || vitals().await.tails.filling_segments == 1).await;
         (rig, batches)
-    }
-
-    /// Another sector on the same nodes. Returns the key of its owner, who has no other.
-    pub(crate) fn add_sector(&self, id: SectorId) -> SecretKey {
-        let owner = SecretKey::generate();
-        let model = self.book().sectors[&SECTOR].clone();
-        let mut sector = SectorInfo { id, owner: owner.public(), ..model };
-        sector.seats.iter_mut().for_each(|seat| seat.replica.sector = id);
-        self.book().sectors.insert(id, sector);
-        owner
     }
 
     pub(crate) async fn proves_masked(&self, masked: &Masked) -> bool {
@@ -106,16 +97,15 @@ async fn a_read_of_a_masked_batch_needs_and_checks_only_its_own_pages() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commits_to() {
     let rig = Rig::start().await;
-    let stranger = rig.call(&SecretKey::generate(), 0, first_batch(0, pages(1, 2))).await;
+    rig.open_lane(0, 0);
+    let stranger = rig.call(&SecretKey::generate(), 0, rig.sign(first_batch(0, pages(1, 2)))).await;
     assert_eq!(stranger.unwrap_err(), NodeError::Unauthorised);
     assert_eq!(rig.mask(0, first_batch(0, vec![0; 100].into())).await, Err(NodeError::Invalid));
 
-    // Neither of two batches for one place may harm the other.
-    let mut rivals = Vec::new();
-    for fill in [1, 2] {
-        rivals.push((rig.mask(0, first_batch(0, pages(fill, 2))).await.unwrap(), pages(fill, 2)));
-    }
-    for (masked @ Masked { replica, placed, pad, .. }, plaintext) in rivals {
+    for first_page in [0, 2] {
+        let plaintext = pages(first_page as u8, 2);
+        let upload = Upload { first_page, ..first_batch(0, plaintext.clone()) };
+        let masked @ Masked { replica, placed, pad, .. } = rig.mask(0, upload).await.unwrap();
         assert!(rig.proves_masked(&masked).await);
         let mask = pad.mask(&rig.genesis.key, &rig.nodes[0].peer.key, replica, &placed);
         let pad_bytes = rig.call(&rig.verifier, 0, FetchPad(pad)).await.unwrap();
@@ -137,6 +127,8 @@ async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commi
 #[tokio::test(flavor = "multi_thread")]
 async fn masking_and_reading_go_on_while_the_ledger_is_halted() {
     let (rig, batches) = Rig::with_tail().await;
+    rig.open_lane(0, 1);
+    rig.call(&rig.owner, 0, ExpectLane(owner::lane(1))).await.unwrap();
     rig.book().halted = true;
     let masked = rig.mask(0, first_batch(1, pages(3, 8))).await.unwrap();
     assert_eq!(masked.placed.batch, Batch::full(SEGMENT_BYTES, DataRoot::of(&pages(3, 8))));
@@ -218,72 +210,16 @@ async fn saved_batches_that_a_forked_ledger_leaves_out_of_the_seal_outlast_the_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_looked_at_them() {
-    let rig = Rig::start().await;
-    let challenged = rig.mask(0, first_batch(0, pages(0, 8))).await.unwrap();
-    assert!(rig.proves_masked(&challenged).await);
-    let mut fill = 1;
-    // A node that is short of cores lends no pads for a while.
-    until(async || {
-        let outcome = rig.mask(0, first_batch(0, pages(fill, 8))).await;
-        assert!(matches!(outcome, Ok(_) | Err(NodeError::Busy | NodeError::NoPad)), "{outcome:?}");
-        fill += u8::from(outcome.is_ok());
-        assert!(fill < 50, "there is no bound");
-        outcome == Err(NodeError::Busy)
-    })
-    .await;
-    let other = rig.add_sector(SectorId(8));
-    let others = MaskBatch { sector: SectorId(8), ..first_batch(0, pages(0, 8)) };
-    rig.call(&other, 0, others).await.expect("another owner is not held up");
-    rig.wait_for_calls::<Now>(12).await;
-    assert_eq!(rig.masked_pages(0).await, 8 * u64::from(fill + 1));
-
-    rig.book().ticks_passed = Masked::MAX_LIFE_TICKS + rig.genesis.profile.append_ticks + 1;
-    until(async || rig.masked_pages(0).await <= 8).await;
-    assert!(rig.proves_masked(&challenged).await);
-    rig.mask(0, first_batch(0, pages(fill, 8))).await.unwrap();
-
-    // What verifiers have seen but the node never saw saved goes by way of the trash.
-    rig.release_everything_in(1);
-    until(async || rig.trash(0).await.segments == 1).await;
-    until(async || rig.masked_pages(0).await == 0).await;
-}
-
-/// A peer that fails their checks can have any number of an honest owner's batches refused.
-#[tokio::test(flavor = "multi_thread")]
-async fn batches_that_verifiers_have_seen_use_up_only_their_own_sectors_quota() {
-    let rig = Rig::start().await;
-    let pad = Some(rig.mask(0, first_batch(0, pages(0, 1))).await.unwrap().pad);
-    let batch =
-        |sector, fill| MaskBatch { sector, first_page: 1, pad, ..first_batch(0, pages(fill, 6)) };
-    let mut fill = 0;
-    let refusal = loop {
-        match rig.mask(0, batch(SECTOR, fill)).await {
-            Ok(masked) => assert!(rig.proves_masked(&masked).await),
-            Err(refusal) => break refusal,
-        }
-        fill += 1;
-    };
-    assert_eq!(refusal, NodeError::Busy);
-
-    let next = SectorId(8);
-    rig.add_sector(next);
-    rig.book().sectors.get_mut(&next).unwrap().owner = rig.owner.public();
-    rig.call(&rig.owner, 0, batch(next, 0)).await.expect("the owner can go on in a new sector");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_batch_is_masked_while_a_seal_needs_the_cores_to_be_in_time() {
+async fn no_lane_is_begun_while_a_seal_needs_the_cores_to_be_in_time() {
     let (rig, batches) = Rig::with_tail().await;
-    let send = async || rig.mask(0, first_batch(1, pages(3, 1))).await.map(drop);
-    assert_eq!(send().await, Ok(()));
+    assert!(!rig.is_too_busy_for(1).await);
     // This takes a few seconds, and is wanted in one.
     let seal = seal::Params::new(SEGMENT_BYTES, 1024).unwrap();
     let due = ledger::NOW.after(2 + 1000 / rig.genesis.profile.slot_ms);
     let tail = rig.tail(&batches, Stage::Complete(data_root(&batches)));
     rig.edit_tails(0, |tails| tails.segments = vec![TailSegment { seal, due, ..tail }]);
-    until(async || send().await == Err(NodeError::Busy)).await;
-    until(async || send().await == Ok(())).await;
+    until(async || rig.is_too_busy_for(1).await).await;
+    until(async || rig.mask(0, first_batch(1, pages(3, 1))).await.is_ok()).await;
 }
 
 /// A liar can keep one honest verifier believing that it is level, and the two of them are f+1.
@@ -316,11 +252,9 @@ async fn a_node_follows_a_ledger_that_has_really_gone_back_to_an_old_list() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sending_a_batch_again_costs_no_write_unless_it_needs_mending() {
+async fn sending_a_batch_again_costs_no_write() {
     let rig = Rig::start().await;
-    // It names its pad, since the promise of one to a first batch could lapse between the calls.
-    let batch = || MaskBatch { first_page: 1, pad: Some(PadId(0)), ..first_batch(0, pages(1, 2)) };
-    let send = async || rig.mask(0, batch()).await.unwrap();
+    let send = async || rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
     let masked = send().await;
     let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
     let file = files.flatten().find(|it| it.metadata().unwrap().len() > 0).unwrap().path();
@@ -328,41 +262,16 @@ async fn sending_a_batch_again_costs_no_write_unless_it_needs_mending() {
     let written = modified();
     sleep(Duration::from_millis(20)).await;
     assert_eq!((send().await.commitment, modified()), (masked.commitment, written));
-
-    let mut bytes = std::fs::read(&file).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    std::fs::write(&file, bytes).unwrap();
-    assert!(rig.proves_masked(&send().await).await);
-}
-
-/// A gateway sends no new segment to a node that says it has no pads.
-#[tokio::test(flavor = "multi_thread")]
-async fn an_owner_that_hoards_promises_does_not_make_the_node_look_full_to_others() {
-    let rig = Rig::start().await;
-    let other = SecretKey::generate();
-    until(async || {
-        let hoard = (0..PADS).map(|segment| rig.mask(0, first_batch(segment, pages(0, 1))));
-        futures::future::join_all(hoard).await;
-        let left = rig.call(&rig.owner, 0, FreePads).await;
-        let offered = rig.call(&other, 0, FreePads).await;
-        assert!(offered > 0, "the hoard hides every pad");
-        left == 0
-    })
-    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn batches_that_are_never_appended_cannot_take_the_room_that_a_seal_needs() {
+async fn batches_that_no_lane_keeps_cannot_take_the_room_that_a_seal_needs() {
     let (rig, batches) = Rig::with_tail().await;
     let capacity_pages = rig.nodes[0].config.capacity_bytes / PAGE_BYTES as u64;
-    'hoarding: for sector in (100..).map(SectorId) {
-        let hoarder = rig.add_sector(sector);
-        for fill in 0..16 {
-            let bytes = pages(fill, 6);
-            let call = MaskBatch { sector, segment: 0, first_page: 1, pad: Some(PadId(0)), bytes };
-            if rig.call(&hoarder, 0, call).await.err() == Some(NodeError::Full) {
-                break 'hoarding;
-            }
+    for segment in 1.. {
+        rig.edit_tails(0, |tails| tails.segments.truncate(1));
+        if rig.mask(0, full_batch(segment)).await == Err(NodeError::Full) {
+            break;
         }
         assert!(rig.masked_pages(0).await < capacity_pages, "the disk is full");
     }

@@ -20,7 +20,8 @@ async fn three_nodes_keep_three_different_seals_and_no_plaintext() {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_owner_s_batches_are_kept_and_only_if_they_fit_their_place() {
     let rig = Rig::start().await;
-    let stranger = rig.call(&SecretKey::generate(), 0, full_batch(0)).await;
+    rig.open_lane(0, 0);
+    let stranger = rig.call(&SecretKey::generate(), 0, rig.sign(full_batch(0))).await;
     assert_eq!(stranger.unwrap_err(), NodeError::Unauthorised);
 
     let page = || plaintext(0).slice(..PAGE_BYTES);
@@ -28,9 +29,8 @@ async fn only_the_owner_s_batches_are_kept_and_only_if_they_fit_their_place() {
         first_batch(0, Bytes::new()),
         first_batch(0, plaintext(0).slice(1..)),
         first_batch(0, [plaintext(0), page()].concat().into()),
-        full_batch(rig.genesis.profile.sector_segments),
-        MaskBatch { first_page: 1, pad: Some(PadId(0)), ..full_batch(0) },
-        MaskBatch { first_page: 1, pad: None, ..first_batch(0, page()) },
+        Upload { first_page: 1, ..full_batch(0) },
+        Upload { first_page: 1, ..first_batch(0, page()) },
     ];
     for batch in bad {
         assert_eq!(rig.mask(0, batch).await, Err(NodeError::Invalid));
@@ -147,7 +147,9 @@ async fn a_seal_whose_sync_fails_is_never_committed_and_its_disk_takes_no_new_se
     std::os::unix::fs::symlink("/dev/null", rig.shelf(0)).unwrap();
     let batches = [rig.mask(0, full_batch(0)).await.unwrap()];
     rig.list(0, &batches, Stage::Complete(data_root(&batches)));
-    until(async || rig.mask(0, full_batch(1)).await == Err(NodeError::Full)).await;
+    let empty = || first_batch(1, Bytes::new());
+    until(async || rig.mask(0, empty()).await == Err(NodeError::Full)).await;
+    assert_eq!(rig.mask(0, full_batch(1)).await, Err(NodeError::Full));
     rig.wait_for_calls::<RosterOf>(12).await;
     assert_eq!(rig.seal_commits(0, 0), []);
     assert!(rig.proves_masked(&batches[0]).await);

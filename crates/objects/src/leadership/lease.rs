@@ -2,7 +2,7 @@
 //!
 //! The ledger holds a lease for the key, which all the gateways on one catalogue keep up. It passes
 //! at once to a catalogue that knows it, and to any other only once it has lapsed. Whoever takes it
-//! then closes the key's sectors. So a gateway that uses a sector only after it has kept the lease
+//! then closes the key's sectors. The ledger opens a lane only under the current lease, so a gateway
 //! can save nothing behind its successor's back, however long it was paused.
 
 use catalogue::Witness;
@@ -69,9 +69,8 @@ impl Leadership {
     }
 
     /// Whether a sector that we have just opened may be used.
-    pub(crate) async fn claim_sector(&self, lease: LeaseId, sector: SectorId) -> bool {
-        let claim = async { Ok(self.catalogue.claim_sector(self.run, sector).await?) };
-        let claimed = tokio::try_join!(claim, self.submit_for_lease(Action::KeepLease(lease)));
+    pub(crate) async fn claim_sector(&self, sector: SectorId) -> bool {
+        let claimed = self.catalogue.claim_sector(self.run, sector).await;
         claimed.inspect_err(|error| tracing::warn!(%sector, %error, "cannot use a sector")).is_ok()
     }
 

@@ -227,9 +227,14 @@ impl Recovery {
             }
             let close = |id| async move {
                 match self.network.submit(Action::CloseSector(id)).await {
-                    Ok(_) | Err(SubmitError::Rejected(_)) => Ok(()),
-                    Err(error) => Err(error),
+                    Ok(_) | Err(SubmitError::Rejected(_)) => {}
+                    Err(error) => return Err(error),
                 }
+                // It stays open until its lane has closed, with every batch that has a receipt.
+                let is_closed =
+                    |found: &Option<SectorInfo>| found.as_ref().is_none_or(|it| !it.open);
+                self.network.ask_for_recent(&Locate(id), ASK_TIMEOUT, is_closed).await?;
+                Ok(())
             };
             stream::iter(open).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, close).await?;
         }

@@ -46,6 +46,7 @@ impl<'a> ReadBack<'a> {
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let unread = this.read_gap(&gap).await?;
+            catalogue.note_duplicates(this.recovery.take_duplicates()).await?;
             Ok(done(gap, unread).await?)
         };
         stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await

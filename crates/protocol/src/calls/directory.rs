@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node::NodeError;
 use super::{asks, call};
-use crate::{Lane, Peer, PublicKey, SectorId};
+use crate::{Peer, PublicKey, SectorId, TrafficClass};
 
 /// How many consecutive node ids one page of the ledger's directory covers.
 pub const DIRECTORY_PAGE_NODES: usize = 64;
@@ -69,5 +69,5 @@ call!(FindReplicas, "node/find-replicas/1" => FoundReplicas, MAX_REPLY_BYTES: us
 pub struct ListNodes;
 
 call!(ListNodes, "node/directory/1" => Result<AtMost<Peer, MAX_LISTED_NODES>, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_LISTED_NODES * 300);

@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod faults;
+pub mod lanes;
 pub mod node;
 pub mod question;
 pub mod release;

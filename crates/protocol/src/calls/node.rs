@@ -7,7 +7,7 @@ use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot, Tie};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, Signed, Statement, Tick};
+use crate::{Grant, PadId, PlacedBatch, ReplicaId, RoundId, Signed, Statement, Tick, TrafficClass};
 
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
@@ -81,7 +81,7 @@ pub struct Proof {
 }
 
 call!(Challenge, "node/challenge/1" => Proof,
-    LANE: Lane = Lane::Proof,
+    CLASS: TrafficClass = TrafficClass::Proof,
     MAX_REQUEST_BYTES: usize = MAX_TARGETS * 48,
     MAX_REPLY_BYTES: usize = MAX_TARGETS * Tie::MAX_OPENING_BYTES);
 
@@ -112,7 +112,7 @@ pub struct Chunks {
 }
 
 call!(Read, "node/read/1" => Result<Chunks, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks for the roots of a copy's first `segments` segments. The ledger has only the roots over
@@ -156,7 +156,7 @@ pub struct FetchSealed {
 }
 
 call!(FetchSealed, "node/sealed/1" => Result<Bytes, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// A verifier's [`FetchSealed`], for whoever brings it in time.
@@ -177,7 +177,7 @@ impl Statement for Warrant {
 pub struct FetchOnBehalf(pub Signed<Warrant>);
 
 call!(FetchOnBehalf, "node/sealed-on-behalf/2" => Result<Bytes, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Why a node did not do as asked.

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::asks;
 use crate::{
-    Call, Credits, Effect, Lane, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
-    SectorInfo, SegmentSet, Tick, TransactionId, Window,
+    Call, Credits, Effect, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
+    SectorInfo, SegmentSet, Tick, TrafficClass, TransactionId, Window,
 };
 
 /// The most items that are asked about, or listed, at once.
@@ -126,7 +126,7 @@ impl LeaseConfirmation {
     pub const CURRENT_FOR: std::time::Duration = std::time::Duration::from_secs(3);
 }
 
-asks!(ConfirmLease, "ledger/confirm-lease/3" => LeaseConfirmation, LANE: Lane = Lane::Lease);
+asks!(ConfirmLease, "ledger/confirm-lease/3" => LeaseConfirmation, CLASS: TrafficClass = TrafficClass::Lease);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.

@@ -1,4 +1,4 @@
-//! The calls and questions that concern pads and masked batches. See [`crate::Masked`].
+//! The calls and questions that concern pads and masked batches. Batches arrive through [`super::lanes`].
 
 use bytes::Bytes;
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout};
@@ -8,29 +8,9 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    Certified, Lane, Masked, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId,
-    Signed, TailSegment, Within,
+    Certified, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, TailSegment,
+    TrafficClass, Within,
 };
-
-/// A sector's owner hands a node a batch. The node masks it, syncs it and signs, and does not wait
-/// for the ledger. It never overwrites another batch that was sent for the same place.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct MaskBatch {
-    /// The sector.
-    pub sector: SectorId,
-    /// The segment's index.
-    pub segment: u32,
-    /// Where the batch starts in it.
-    pub first_page: u32,
-    /// The pad that is lent to the segment. For a segment's first batch the node picks a free one.
-    pub pad: Option<PadId>,
-    /// The batch.
-    pub bytes: Bytes,
-}
-
-call!(MaskBatch, "node/mask/1" => Result<Signed<Masked>, NodeError>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks how many pads a node has free for the caller, of the seal that it has most of. The answer
 /// promises nothing.
@@ -45,13 +25,6 @@ pub struct FreePadsBySeal;
 
 call!(FreePadsBySeal, "node/free-pads-by-seal/1" => Vec<(seal::Params, u32)>,
     MAX_REPLY_BYTES: usize = 8 << 10);
-
-/// A sector's owner announces a new sector to one of its nodes, so that the first [`MaskBatch`]
-/// need not wait while the node asks the ledger about it. It is optional.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct ExpectBatches(pub SectorId);
-
-call!(ExpectBatches, "node/expect-batches/1" => Result<(), NodeError>);
 
 /// A sector's owner is waiting for a sealed certificate. The node then seals this segment and those
 /// before it as soon as they are complete, without waiting for others to fill its lanes.
@@ -70,7 +43,7 @@ call!(SealSoon, "node/seal-soon/1" => Result<(), NodeError>);
 pub struct FetchPad(pub PadId);
 
 call!(FetchPad, "node/pad/1" => Result<Bytes, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks a verifier for a share of a batch's certificate. Like a question, it waits a while for an
@@ -115,7 +88,7 @@ pub struct Tails {
     /// In the order of their numbers.
     pub pads: Vec<PadInfo>,
     /// Every segment whose masked pages may still be challenged or counted on, including one whose
-    /// first append is still being checked.
+    /// lane is still unused.
     pub segments: Vec<TailSegment>,
 }
 
@@ -187,7 +160,7 @@ impl BatchList {
 }
 
 call!(ListBatches, "node/batches/1" => Result<BatchList, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 
 /// A sector's owner asks a node for the certificates of the batches that it holds masked in a segment.
@@ -201,7 +174,7 @@ pub struct ListCertified {
 }
 
 call!(ListCertified, "node/certified/1" => Result<Vec<Certified<Saved>>, NodeError>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = 8 << 20);
 
 /// What are the data roots of all of this sector's segments? `None` if it has none, or has ended.

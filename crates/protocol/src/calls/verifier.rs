@@ -11,7 +11,7 @@ use super::node::MAX_BULK_BYTES;
 use super::question::{Fate, FateOf};
 use crate::threshold::SignatureShare;
 use crate::{
-    Committee, Lane, Rejection, ReplicaId, Saved, SectorId, Signed, Statement, Transaction,
+    Committee, Rejection, ReplicaId, Saved, SectorId, Signed, Statement, TrafficClass, Transaction,
     UnixTime, Window,
 };
 
@@ -118,7 +118,7 @@ pub struct Parcel {
 }
 
 call!(Collect, "verifier/collect/2" => Option<Parcel>,
-    LANE: Lane = Lane::Bulk,
+    CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks a verifier whether it can reach the caller, on this port. It dials only the address that the

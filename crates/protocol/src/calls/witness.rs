@@ -10,7 +10,7 @@ use crate::{PublicKey, Signed, Statement};
 ///
 /// It signs one for each reply to a witness, which shows it again with each later call. Both travel as
 /// the call's cookie.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LogMark {
     /// The block's height.
@@ -19,10 +19,21 @@ pub struct LogMark {
     pub block: [u8; 32],
     /// Drawn at each start of the verifier. The marks of one run lie on one log.
     pub run: u64,
+    /// The id of its journal of votes in lanes, which run ahead of the log.
+    pub journal: u64,
+    /// How often it has written that journal in this run.
+    pub writes: u64,
+}
+
+impl LogMark {
+    /// Orders the marks of one run.
+    pub fn position(&self) -> (u64, u64) {
+        (self.height, self.writes)
+    }
 }
 
 impl Statement for LogMark {
-    const KIND: &'static str = "log mark 2";
+    const KIND: &'static str = "log mark 3";
 }
 
 /// The highest mark of each of some runs.
@@ -37,8 +48,9 @@ impl Marks {
 
     /// Whether one of them is from this mark's run, and at least as high.
     pub fn covers(&self, mark: &Signed<LogMark>) -> bool {
-        let LogMark { run, height, .. } = mark.statement;
-        self.of(mark.author).any(|it| it.statement.run == run && it.statement.height >= height)
+        let (run, position) = (mark.statement.run, mark.statement.position());
+        self.of(mark.author)
+            .any(|it| it.statement.run == run && it.statement.position() >= position)
     }
 
     /// Adds a mark unless it is covered, and says whether it did.
@@ -59,4 +71,4 @@ impl Marks {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RecallMark;
 
-call!(RecallMark, "node/mark/2" => Option<Signed<LogMark>>);
+call!(RecallMark, "node/mark/3" => Option<Signed<LogMark>>);

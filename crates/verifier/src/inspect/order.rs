@@ -67,7 +67,7 @@ pub struct Hail;
 impl Call for Hail {
     const NAME: &'static str = "decoder/hail/1";
     /// A connection of its own, or it could wait behind the work that it is to watch over.
-    const LANE: protocol::Lane = protocol::Lane::Proof;
+    const CLASS: protocol::TrafficClass = protocol::TrafficClass::Proof;
     type Reply = ();
 }
 

@@ -10,7 +10,7 @@ use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof, Target};
 use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Lane, NodeId, Peer, RoundId};
+use protocol::{NodeId, Peer, RoundId, TrafficClass};
 use tokio::time::sleep;
 
 use super::stagger::stagger;
@@ -188,7 +188,8 @@ pub(crate) async fn keep_warm(shared: Arc<Shared>) {
         let peers: Vec<_> =
             nodes.iter().filter(|node| node.present).map(NodeStatus::peer).collect();
         let client = shared.network.client();
-        let warm = |peer| async move { drop(client.warm(&peer, Lane::Proof, DIAL_TIMEOUT).await) };
+        let warm =
+            |peer| async move { drop(client.warm(&peer, TrafficClass::Proof, DIAL_TIMEOUT).await) };
         stream::iter(peers).for_each_concurrent(DIALS_AT_ONCE, warm).await;
         sleep(DIAL_TIMEOUT).await;
     }

@@ -1,7 +1,7 @@
 //! What verifiers send each other: heartbeats, echoes of heartbeats, and shares of beacons.
 
 use protocol::threshold::SignatureShare;
-use protocol::{Call, Lane, RoundId};
+use protocol::{Call, RoundId, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 /// A reading of one verifier's clock, which means nothing to any other.
@@ -49,7 +49,7 @@ impl Pulse {
 
 impl Call for Pulse {
     const NAME: &'static str = "verifier/pulse/2";
-    const LANE: Lane = Lane::Proof;
+    const CLASS: TrafficClass = TrafficClass::Proof;
     const MAX_REQUEST_BYTES: usize = 96 * (Self::MAX_RELEASES + 1);
     const MAX_REPLY_BYTES: usize = 0;
     type Reply = ();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use protocol::calls::verifier::{CallBack, CalledBack};
-use protocol::{Lane, Peer, PublicKey, SecretKey};
+use protocol::{Peer, PublicKey, SecretKey, TrafficClass};
 use tokio::time::sleep;
 
 use super::Desk;
@@ -29,7 +29,7 @@ pub(super) async fn call_back(
     let peer = Peer { key: caller, address: SocketAddr::new(address, port).to_string() };
     // Under a key of no account, and with no connection left over.
     let (client, whole_wait) = (net::Client::new(&SecretKey::generate()), sleep(PATIENCE));
-    let reached = client.warm(&peer, Lane::Control, PATIENCE).await.is_ok();
+    let reached = client.warm(&peer, TrafficClass::Control, PATIENCE).await.is_ok();
     if !reached {
         whole_wait.await;
     }

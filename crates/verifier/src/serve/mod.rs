@@ -1,6 +1,7 @@
 //! Every call that a verifier answers.
 
 mod call_back;
+mod lanes;
 mod ration;
 mod uplink;
 mod watchlist;
@@ -16,6 +17,7 @@ use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
+use protocol::calls::lanes::{EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
@@ -25,7 +27,7 @@ use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
-use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf, Uncertified};
+use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
@@ -62,6 +64,7 @@ pub(crate) struct Desk {
     watchlist: Arc<Watchlist>,
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
+    lanes: lanes::Caches,
 }
 
 pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
@@ -74,6 +77,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         prompt_calls,
         watchlist,
         committee: Mutex::default(),
+        lanes: <_>::default(),
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);
@@ -84,7 +88,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .know(move |key| desk.vouches_for(*key))
         .route(submit)
         .route(certify)
-        .route(certify_batch)
+        .route(lanes::commit)
+        .route(lanes::open)
+        .route(lanes::certify_batch)
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
@@ -105,6 +111,8 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<ReleaseOf>)
         .route(prompt::<CustodyOf>)
         .route(prompt::<IsDecoded>)
+        .route(prompt::<TermsOf>)
+        .route(prompt::<EndOfLane>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
@@ -189,15 +197,11 @@ async fn certify(
     caller: PublicKey,
     call: Certify,
 ) -> Option<Result<Endorsed<Saved>, Refused>> {
-    desk.certify(caller, |ledger| ledger.saved(&call)).await
-}
-
-async fn certify_batch(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    call: CertifyBatch,
-) -> Option<Result<Endorsed<Saved>, Uncertified>> {
-    desk.certify(caller, |ledger| ledger.saved_batch(&call)).await
+    let ration = desk.ration(caller);
+    match desk.wait_for(&ration, |head| Some((head.ledger.saved(&call)?, head.clone()))).await? {
+        (Ok(saved), head) => desk.endorse(&ration, head, saved).await.map(Ok),
+        (Err(refused), _) => Some(Err(refused)),
+    }
 }
 
 async fn certify_committee(
@@ -358,19 +362,6 @@ impl Desk {
             }
         };
         timeout(LONG_POLL, found).await.ok()
-    }
-
-    /// Waits for the ledger's last word on some bytes, and signs it if they were saved.
-    async fn certify<E>(
-        &self,
-        caller: PublicKey,
-        outcome: impl Fn(&Ledger) -> Option<Result<Saved, E>>,
-    ) -> Option<Result<Endorsed<Saved>, E>> {
-        let ration = self.ration(caller);
-        match self.wait_for(&ration, |head| Some((outcome(&head.ledger)?, head.clone()))).await? {
-            (Ok(saved), head) => self.endorse(&ration, head, saved).await.map(Ok),
-            (Err(refused), _) => Some(Err(refused)),
-        }
     }
 
     fn take_place<'a>(&self, places: &'a Semaphore) -> Option<impl Drop + use<'a>> {

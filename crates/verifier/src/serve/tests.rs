@@ -24,6 +24,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         .unwrap();
     let shared = Shared {
         witnesses: Witnesses::open(secrets.path(), &genesis.key).unwrap(),
+        lanes: crate::lanes::Lanes::open(secrets.path(), key(0).public(), 0).unwrap(),
         network: Network::new(genesis, &key(0)),
         head: <_>::default(),
         watermark: Watermark::open(secrets.path()).unwrap(),
@@ -38,6 +39,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
     };
     let desk = Desk {
         shared: shared.into(),
+        lanes: <_>::default(),
         rations: Rations::default(),
         prompt_calls: Semaphore::new(1),
         watchlist: Arc::default(),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use codec::AtMost;
 use daemon::{blocking, lock};
 use ledger::PageId;
-use protocol::{Call, Lane};
+use protocol::{Call, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -46,7 +46,7 @@ pub struct FetchParts(pub Vec<(Part, Digest)>);
 
 impl Call for FetchParts {
     const NAME: &'static str = "verifier/parts/1";
-    const LANE: Lane = Lane::Bulk;
+    const CLASS: TrafficClass = TrafficClass::Bulk;
     const MAX_REPLY_BYTES: usize = 8 * FULL_REPLY_BYTES;
     /// In order. It may stop short, and has `None` for a part that is no longer kept.
     type Reply = AtMost<Option<Bytes>, BATCH_PARTS>;

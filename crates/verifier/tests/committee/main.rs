@@ -9,10 +9,11 @@ use std::sync::Arc;
 use client::CertifyBatchError;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
+use protocol::calls::lanes::{SignedBatch, TermsOf};
 use protocol::calls::question::{BalanceOf, ConfirmLease, LeaseConfirmation, Locate, Now};
 use protocol::calls::report::{GetStatus, VerdictsOf};
 use protocol::calls::tails::Uncertified;
-use protocol::{Action, Certified, Credits, Effect, Saved};
+use protocol::{Action, Certified, Chain, Credits, Effect, LaneId, Saved, Signed};
 
 use nodes::{Conduct, Node, placed};
 use rig::{PATIENCE, Rig, eventually};
@@ -33,13 +34,23 @@ async fn append(rig: &Rig, nodes: &[Arc<Node>]) -> Result<Certified<Saved>, Cert
     let lab = &rig.treasury;
     let opening = lab.submit(Action::OpenSector { term_windows: 10_000 }).await.unwrap();
     let Effect::Opening(sector) = opening else { panic!("{opening:?}") };
-    let seats = lab.ask(&Locate(sector), PATIENCE).await.unwrap().unwrap().seats;
-    let mut masked = Vec::new();
-    for seat in seats {
-        let node = nodes.iter().find(|node| node.network.key().public() == seat.node.key);
-        masked.push(node.unwrap().mask(seat.replica).await);
+    let lane = LaneId { sector, segment: 0 };
+    lab.ask(&Locate(sector), PATIENCE).await.unwrap().unwrap();
+    lab.submit(Action::OpenLane { lane, lease: None }).await.unwrap();
+    let terms = lab.ask(&TermsOf(lane), PATIENCE).await.unwrap().unwrap();
+    let seat_of = |node: &Node| terms.seat_of(&node.network.key().public()).unwrap();
+    let header = Chain::EMPTY.header(lane, placed().batch, true);
+    let signed = SignedBatch {
+        header: Signed::new(header, &lab.genesis().key, lab.key()),
+        commits: nodes.iter().map(|node| node.mask(lane.replica(seat_of(node)), &header)).collect(),
+    };
+    let lock = lab.lock_batch(&terms, |_| vec![signed.clone()], 0).await.unwrap();
+    let open = async |node: &Arc<Node>| {
+        lab.open_batch(&terms, &node.open(&terms, seat_of(node), lock.clone())).await
+    };
+    if join_all(nodes.iter().map(open)).await.iter().any(Result::is_err) {
+        lab.submit(Action::Freeze(lane)).await.unwrap();
     }
-    lab.submit(Action::AppendBatch(masked.try_into().unwrap())).await.unwrap();
     lab.certify_batch(sector, placed()).await
 }
 

@@ -7,14 +7,14 @@ use client::Network;
 use daemon::lock;
 use net::{Limits, Router};
 use proof::{Batch, DataRoot, DataTree, Layout, PageRoots, SealedRoot};
+use protocol::calls::lanes::Open;
 use protocol::calls::node::{
     Challenge, Chunks, FetchSealed, ListRoots, NodeError, Proof, Read, Roots, Target,
 };
-use protocol::calls::question::Now;
 use protocol::calls::tails::{FetchPad, TailsOf};
 use protocol::{
-    Action, Consent, Credits, Masked, NodeOffer, PadId, PadState, PlacedBatch, ReplicaId,
-    SealCommit, SecretKey, Signed,
+    Action, BatchHeader, Certified, ChainHash, Committed, Consent, Credits, LaneTerms, Locked,
+    NodeOffer, PadId, PadState, PlacedBatch, ReplicaId, SealCommit, SecretKey, Signed,
 };
 
 use crate::rig::{PATIENCE, Rig, SEGMENT_BYTES, eventually};
@@ -107,7 +107,7 @@ impl Node {
         *lock(&self.conduct) == conduct
     }
 
-    pub(crate) async fn mask(&self, replica: ReplicaId) -> Signed<Masked> {
+    pub(crate) fn mask(&self, replica: ReplicaId, header: &BatchHeader) -> Signed<Committed> {
         let (network, key) = (&self.network.genesis().key, self.network.key());
         let mut bytes = PLAIN.to_vec();
         if !self.is(Conduct::CommitsToPlaintext) {
@@ -116,10 +116,17 @@ impl Node {
         }
         let commitment = PageRoots::of(&bytes).commitment();
         self.masked.get_or_init(|| (replica, bytes.into()));
-        let now = self.network.ask(&Now, PATIENCE).await.unwrap().tick;
-        let expires = now.after(Masked::MAX_LIFE_TICKS);
-        let masked = Masked { replica, placed: placed(), pad: PAD, commitment, expires };
-        Signed::new(masked, network, key)
+        Signed::new(
+            Committed { header: header.hash(), parent: ChainHash::START, commitment },
+            network,
+            key,
+        )
+    }
+
+    pub(crate) fn open(&self, terms: &LaneTerms, seat: usize, lock: Certified<Locked>) -> Open {
+        let targets = terms.first_challenge(seat, placed().batch, &lock.signature);
+        let openings = self.prove(&Challenge { round: <_>::default(), targets }).openings;
+        Open { lock, seat: seat as u8, openings: openings.into_iter().flatten().collect() }
     }
 
     pub(crate) async fn commit_seal(&self) {

@@ -1,6 +1,7 @@
 //! The misbehaviours, each a small type that overrides what an honest node would do.
 
 mod hoards;
+mod lanes;
 mod masking;
 mod pads;
 mod proving;
@@ -14,9 +15,9 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use protocol::calls::lanes::MaskBatch;
 use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Target};
-use protocol::calls::tails::MaskBatch;
-use protocol::{Masked, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
+use protocol::{Committed, LaneTerms, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
 
 pub use pads::REMADE_PAD_FILE;
 pub(crate) use proving::TIPPED_DEADLINES;
@@ -71,8 +72,14 @@ pub trait Trick: Send + Sync {
     }
 
     /// Takes a batch.
-    async fn mask(&self, rogue: &Rogue, call: MaskBatch) -> Reply<Signed<Masked>> {
+    async fn mask(&self, rogue: &Rogue, call: MaskBatch) -> Reply<Signed<Committed>> {
         rogue.take_batch(self, call).await.map_err(|_| NodeError::Invalid)
+    }
+
+    /// Takes a batch that it has signed for to the verifiers, and answers its first challenge.
+    async fn carry(&self, rogue: &Rogue, terms: &LaneTerms, index: u32) -> Option<()> {
+        let open = rogue.answer_lock(self, rogue.lock_batch(terms, index).await?, index).await?;
+        rogue.network.open_batch(terms, &open).await.ok()
     }
 
     /// Who keeps the plaintext of a node's batches, if anyone does.
@@ -215,6 +222,15 @@ pub enum Kind {
     Dawdler,
     /// Keep their pads and one plain copy among them, and never seal.
     PadColluders,
+
+    /// Shows half of the verifiers one commitment to a batch, and the rest another.
+    Equivocator,
+    /// Sends a batch's first openings to only f verifiers.
+    Favourer,
+    /// Opens a lane's first batch only where the second one's lock certificate picks.
+    Waiter,
+    /// Keeps asking for lock shares, in the hope that each starts the deadline again.
+    Stretcher,
 }
 
 impl Kind {
@@ -257,6 +273,10 @@ impl Kind {
             Self::Idler => Arc::new(masking::Idler),
             Self::Procrastinator => Arc::new(masking::Procrastinator),
             Self::Dripper => Arc::new(masking::Dripper::default()),
+            Self::Equivocator => Arc::new(lanes::Equivocator),
+            Self::Favourer => Arc::new(lanes::Favourer),
+            Self::Waiter => Arc::new(lanes::Waiter),
+            Self::Stretcher => Arc::new(lanes::Stretcher),
             Self::PadColluders => Arc::new(masking::PadColluders(gang[0].clone())),
         })
     }

@@ -7,9 +7,9 @@ use std::sync::Mutex;
 use async_trait::async_trait;
 use bytes::Bytes;
 use daemon::lock;
+use protocol::calls::lanes::MaskBatch;
 use protocol::calls::node::{FetchSealed, NodeError};
-use protocol::calls::tails::MaskBatch;
-use protocol::{Masked, PublicKey, ReplicaId, Signed, TailSegment};
+use protocol::{Committed, PublicKey, ReplicaId, Signed, TailSegment};
 
 use super::{Reply, Trick};
 use crate::{Masker, Rogue};
@@ -67,7 +67,7 @@ pub(super) struct Staller;
 
 #[async_trait]
 impl Trick for Staller {
-    async fn mask(&self, _: &Rogue, _: MaskBatch) -> Reply<Signed<Masked>> {
+    async fn mask(&self, _: &Rogue, _: MaskBatch) -> Reply<Signed<Committed>> {
         pending().await
     }
 }

@@ -1,6 +1,7 @@
 //! A lying verifier. It has a real one's seat, key share and consensus, and none of its rules: it
 //! challenges nobody, and says whatever its [`Treachery`] calls for.
 
+mod lanes;
 mod treachery;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Parser;
 use client::Network;
+use commonware_cryptography::bls12381::primitives::group::Share;
 use consensus::{Attestation, Blocks, Class, Handle};
 use daemon::{PidFile, lock};
 use ledger::{Answers, Ledger};
@@ -52,6 +54,9 @@ struct Plot {
     ledger: Ledger,
     rounds: BTreeMap<RoundId, Secret>,
     inspected: BTreeSet<u64>,
+    share: Option<Share>,
+    lanes: lanes::Lanes,
+    lane_votes: Family<[(&'static str, &'static str); 1], Counter>,
     lies: Counter,
     findings: Family<[(&'static str, String); 1], Counter>,
 }
@@ -82,6 +87,8 @@ impl Turncoat {
         registry.register("lies", "Told to the ledger, to peers or to labs", lies.clone());
         let findings = Family::default();
         registry.register("findings", "Made up, by the scope of the inspection", findings.clone());
+        let lane_votes = Family::default();
+        registry.register("lane_votes", "Shares and tips, by kind", lane_votes.clone());
         let scrapes = TcpListener::bind(config.metrics_listen).await?;
         tokio::spawn(daemon::serve_metrics(scrapes, Arc::new(registry)));
 
@@ -94,10 +101,13 @@ impl Turncoat {
             ledger: Ledger::new(genesis),
             rounds: BTreeMap::new(),
             inspected: BTreeSet::new(),
+            share: blocks.share().cloned(),
+            lanes: <_>::default(),
+            lane_votes,
             lies,
             findings,
         }));
-        let router = Router::new(plot.clone())
+        let router = lanes::routes(Router::new(plot.clone()))
             .route::<Pulse>(
                 |plot: Shared, from, pulse| async move { lock(&plot).answer(from, &pulse) },
             )
@@ -116,6 +126,7 @@ impl Turncoat {
             plot.ledger.update_digest(&before);
             plot.sign_open_rounds(&blocks)?;
             plot.misjudge_inspections();
+            plot.vote_in_lanes();
             plot.attest_falsely();
             plot.keep_the_ledger_going();
         }

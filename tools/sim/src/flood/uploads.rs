@@ -5,21 +5,22 @@ use std::collections::VecDeque;
 
 use ledger::{Answers, Ledger, synthetic};
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
+use protocol::calls::lanes::{EndOfLane, LaneEnd};
 use protocol::calls::question::Locate;
 use protocol::calls::report::StatusOf;
-use protocol::calls::tails::{CertifyBatch, TailsOf};
 use protocol::{
-    Action, Credits, Masked, NodeId, PadState, PlacedBatch, PublicKey, SealCommit, SeatInfo,
-    SectorId, SectorInfo, Signed,
+    Action, Chain, Credits, LaneBatch, LaneId, Locked, LockedBatches, NodeId, PublicKey, REPLICAS,
+    SealCommit, SeatInfo, SectorId, SectorInfo, Vote,
 };
 
 use super::blocks::{Author, Work};
 use super::crew::Crew;
 use super::status;
-use crate::founding::key;
+use crate::founding::{key, network_signature};
 
 pub(super) struct Uploads {
     gateway: Author,
+    verifier: Author,
     per_slot: f64,
     open_sectors: usize,
     owed: f64,
@@ -28,7 +29,7 @@ pub(super) struct Uploads {
     opening: usize,
     idle: VecDeque<SectorId>,
     /// The appends that are neither saved nor refused.
-    appending: Vec<(SectorInfo, PlacedBatch)>,
+    appending: Vec<(SectorInfo, LaneId)>,
     /// The nodes that it knows to be gone.
     gone: Vec<PublicKey>,
     pub(super) saved: u64,
@@ -39,6 +40,7 @@ impl Uploads {
     pub(super) fn new(ledger: &Ledger, per_s: f64, open_sectors: usize) -> Self {
         Self {
             gateway: key("gateway", 0).into(),
+            verifier: key("verifier", 0).into(),
             per_slot: per_s * ledger.profile().slot().as_secs_f64(),
             open_sectors,
             owed: 0.0,
@@ -80,11 +82,10 @@ impl Uploads {
                 self.idle.push_back(id);
                 continue;
             }
-            let batch = Batch::full(ledger.profile().segment_bytes(), DataRoot([0; 32]));
-            let placed = PlacedBatch { segment: info.segments, batch };
-            let masked = info.seats.each_ref().map(|seat| self.mask(ledger, seat, placed));
-            work.push((self.gateway.clone(), Action::AppendBatch(masked.into())));
-            self.appending.push((info, placed));
+            let lane = LaneId { sector: id, segment: info.segments };
+            work.push((self.gateway.clone(), Action::OpenLane { lane, lease: None }));
+            work.push((self.verifier.clone(), fill(ledger, lane)));
+            self.appending.push((info, lane));
             self.owed -= 1.0;
         }
         let wanted =
@@ -107,42 +108,32 @@ impl Uploads {
         }
     }
 
-    /// The node's signature, for a pad that no append in flight has named.
-    fn mask(&self, ledger: &Ledger, seat: &SeatInfo, placed: PlacedBatch) -> Signed<Masked> {
-        let node = seat.node.key;
-        let is_ours =
-            |(info, _): &&(SectorInfo, _)| info.seats.iter().any(|it| it.node.key == node);
-        let taken = self.appending.iter().filter(is_ours).count();
-        let pads = ledger.answer(&TailsOf { node, known: None }).unwrap_or_default().pads;
-        let pad = pads.iter().filter(|pad| pad.state == PadState::Free).nth(taken);
-        let masked = Masked {
-            replica: seat.replica,
-            placed,
-            pad: pad.expect("uploads are too few to use up a node's pads").id,
-            commitment: Commitment([0; 32]),
-            expires: ledger.time().tick.after(Masked::MAX_LIFE_TICKS),
-        };
-        Signed::new(masked, &ledger.genesis().key, &synthetic::node_key(index_of(ledger, node).0))
-    }
-
     /// Counts the appends that have been decided, and has those that are saved sealed.
     fn collect_appends(&mut self, ledger: &Ledger, crew: &mut Crew) {
-        for (info, placed) in std::mem::take(&mut self.appending) {
-            match ledger.saved_batch(&CertifyBatch { sector: info.id, placed }) {
-                None => self.appending.push((info, placed)),
-                Some(Err(_)) => self.refused += 1,
-                Some(Ok(_)) => {
+        for (info, lane) in std::mem::take(&mut self.appending) {
+            match ledger.answer(&EndOfLane(lane)) {
+                None | Some(LaneEnd::Forgotten) => self.refused += 1,
+                Some(LaneEnd::Kept(_)) => {
                     self.saved += 1;
                     self.idle.push_back(info.id);
                     for SeatInfo { replica, node, .. } in info.seats {
                         let root = SealedRoot([0; 32]);
-                        let commit = SealCommit { replica, segment: placed.segment, root };
+                        let commit = SealCommit { replica, segment: lane.segment, root };
                         crew.owe(ledger.profile(), index_of(ledger, node.key), commit);
                     }
                 }
             }
         }
     }
+}
+
+/// Reports one batch that fills a new lane.
+fn fill(ledger: &Ledger, lane: LaneId) -> Action {
+    let batch = Batch::full(ledger.profile().segment_bytes(), DataRoot([0; 32]));
+    let batch = LaneBatch { batch, is_last: true, commitments: [Commitment([0; 32]); REPLICAS] };
+    let chain = Chain::EMPTY.then(lane, &ledger.layout(), &batch).expect("a full batch fits");
+    let lock = network_signature(&Locked { lane, epoch: ledger.committee().epoch, chain });
+    Action::Vote(Vote::Advance(lane, LockedBatches { first: 0, batches: vec![batch], lock }))
 }
 
 fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {

@@ -94,13 +94,13 @@ impl Outcome {
         outcome
     }
 
-    fn require(&mut self, holds: bool, promise: Promise, how: impl FnOnce() -> String) {
+    pub(crate) fn require(&mut self, holds: bool, promise: Promise, how: impl FnOnce() -> String) {
         if !holds && self.broken.is_none() {
             self.broken = Some(Broken { promise, at_ms: self.lasted_ms, how: how() });
         }
     }
 
-    fn note(&mut self, happened: bool, state: &'static str) {
+    pub(crate) fn note(&mut self, happened: bool, state: &'static str) {
         self.reached.extend(happened.then_some(state));
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use archive::planner::Verdict;
 use ledger::{Answers, Ledger, Summons};
 use proof::SectorRoot;
 use protocol::calls::question::{Fate, FateOf, Time};
@@ -13,22 +12,15 @@ use verifier::inspect::{Duty, Examined};
 
 use super::{Outcome, Promise};
 use crate::Millis;
-use crate::gateway::{Append, Gateway, sectors};
+use crate::attempt::Attempt;
+use crate::gateway::{Gateway, sectors};
 use crate::maskers::tails_of;
 use crate::nodes::Reply;
 
-/// What a check is about.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Bytes {
-    Masked(PlacedBatch),
-    /// So many segments, from the start.
-    Sealed(u32),
-}
-
 pub(super) struct Tails {
     /// What an honest verifier got a timely proof of in a first challenge, and what one checked whole.
-    proved: BTreeSet<(ReplicaId, Bytes)>,
-    checked: BTreeSet<(ReplicaId, Bytes)>,
+    proved: BTreeSet<(ReplicaId, u32)>,
+    checked: BTreeSet<(ReplicaId, u32)>,
     /// How many segments of each replica the ledger has called sealed.
     sealed: BTreeMap<ReplicaId, u32>,
     /// The data roots of the sectors that were saved before the run. None of them grows.
@@ -37,15 +29,17 @@ pub(super) struct Tails {
     decided: BTreeMap<(SectorId, PlacedBatch), bool>,
     /// When each masked segment was first seen, and how many challenges had been void by then.
     began: BTreeMap<(ReplicaId, u32), (Time, u64)>,
+    /// The same for the close of its lane.
+    closed: BTreeMap<(ReplicaId, u32), (Time, u64)>,
 }
 
 impl Tails {
     pub(super) fn new(ledger: &Ledger) -> Self {
         let sealed = sectors(ledger).flat_map(|sector| sealed_prefixes(&sector)).collect();
-        let (proved, checked, decided, began) = Default::default();
+        let (proved, checked, decided, began, closed) = Default::default();
         let saved = sectors(ledger).filter(|sector| sector.segments > 0);
         let stock = saved.map(|sector| (sector.id, sector.data_root)).collect();
-        Self { proved, checked, sealed, stock, decided, began }
+        Self { proved, checked, sealed, stock, decided, began, closed }
     }
 
     pub(super) fn challenged(
@@ -58,10 +52,8 @@ impl Tails {
         let due = now + u64::from(ledger.profile().deadline_ms);
         let is_first = ledger.round(summons.challenge.round).is_some_and(|it| !it.is_slot());
         if is_first && matches!(reply, Some(Reply::Sound(at)) if at <= due) {
-            self.proved.extend(summons.challenge.targets.iter().map(|target| {
-                let masked = target.masked.map(|it| Bytes::Masked(it.placed));
-                (target.replica, masked.unwrap_or(Bytes::Sealed(target.segments)))
-            }));
+            self.proved
+                .extend(summons.challenge.targets.iter().map(|it| (it.replica, it.segments)));
         }
     }
 
@@ -69,21 +61,21 @@ impl Tails {
         let is_a_check = matches!(duty.scope, Scope::Seal | Scope::Repair);
         let asked = ledger.inspection(duty.scope, duty.replica);
         if let Some(asked) = asked.filter(|_| is_a_check && found == Examined::Sound) {
-            self.checked.insert((duty.replica, Bytes::Sealed(asked.sector_segments)));
+            self.checked.insert((duty.replica, asked.sector_segments));
         }
     }
 
-    fn require_checked(&self, replica: ReplicaId, bytes: Bytes, outcome: &mut Outcome) {
-        let is_vouched = self.proved.contains(&(replica, bytes))
-            && (matches!(bytes, Bytes::Masked(_)) || self.checked.contains(&(replica, bytes)));
-        let how = || format!("{bytes:?} of {replica} was accepted unchecked");
+    fn require_checked(&self, replica: ReplicaId, segments: u32, outcome: &mut Outcome) {
+        let is_vouched =
+            [&self.proved, &self.checked].iter().all(|it| it.contains(&(replica, segments)));
+        let how = || format!("{segments} segments of {replica} were accepted unchecked");
         outcome.require(is_vouched, Promise::NeverHalfAccepted, how);
     }
 
     pub(super) fn check(&mut self, ledger: &Ledger, gateway: &Gateway, outcome: &mut Outcome) {
         let sectors: BTreeMap<_, _> = sectors(ledger).map(|sector| (sector.id, sector)).collect();
-        for append in &gateway.appends {
-            self.check_answer(ledger, append, outcome);
+        for attempt in &gateway.attempts {
+            self.check_answer(ledger, attempt, outcome);
         }
         check_planner(gateway, &self.decided, outcome);
         for (&(id, placed), _) in self.decided.iter().filter(|(_, is_saved)| **is_saved) {
@@ -101,7 +93,7 @@ impl Tails {
                 let how = || format!("{replica} is no longer sealed");
                 outcome.require(count >= before, Promise::NeverLost, how);
                 if count > before {
-                    self.require_checked(replica, Bytes::Sealed(count), outcome);
+                    self.require_checked(replica, count, outcome);
                     let is_repair = replica.number >= REPLICAS as u32;
                     outcome.note(true, if is_repair { "a repair" } else { "a background seal" });
                 }
@@ -133,24 +125,30 @@ impl Tails {
         outcome.require(is_kept, Promise::NeverLost, || format!("{fates:?} for sector {id}"));
     }
 
-    fn check_answer(&mut self, ledger: &Ledger, append: &Append, outcome: &mut Outcome) {
-        let place = (append.place.sector, append.place.placed);
-        let now = match ledger.saved_batch(&append.place) {
+    /// The ledger's word on a batch is final, and never against a receipt.
+    fn check_answer(&mut self, ledger: &Ledger, attempt: &Attempt, outcome: &mut Outcome) {
+        let asked = attempt.masked.place();
+        let place @ (sector, PlacedBatch { segment, batch }) = (asked.sector, asked.placed);
+        let listed = ledger.answer(&BatchesOf { sector, segment }).flatten();
+        let now = match ledger.saved_batch(&asked) {
             Some(Err(Uncertified::Forgotten)) => return,
-            answer => answer.map(|answer| answer.is_ok()),
+            Some(answer) => Some(answer.is_ok()),
+            None => listed.is_some_and(|it| it.batches.contains(&batch)).then_some(true),
         };
         let then = self.decided.get(&place).copied();
         let how = || format!("{place:?} went from {then:?} to {now:?}");
         outcome.require(then.is_none() || then == now, Promise::NeverContradicted, how);
-        if then.is_none() && now == Some(true) {
-            for number in 0..REPLICAS as u32 {
-                let replica = ReplicaId { sector: place.0, number };
-                self.require_checked(replica, Bytes::Masked(place.1), outcome);
-            }
-        }
-        self.decided.extend(now.map(|is_saved| (place, is_saved)));
-        outcome.note(append.verdict == Some(Verdict::Refused), "a refusal");
-        outcome.note(matches!(append.verdict, Some(Verdict::Rejected(_))), "a rejected batch");
+        let how = || format!("{place:?} has a receipt, and was refused");
+        outcome.require(!attempt.is_saved || now != Some(false), Promise::NeverLost, how);
+        let how = || format!("{place:?} has a receipt for a false copy");
+        outcome.require(
+            !attempt.is_saved || !attempt.masked.has_a_false_copy(),
+            Promise::NeverHalfAccepted,
+            how,
+        );
+        self.decided.extend(now.map(|is_kept| (place, is_kept)));
+        outcome.note(now == Some(false), "a refusal");
+        outcome.note(attempt.is_saved && now.is_none(), "a receipt ahead of the ledger");
     }
 
     /// A node is told to keep all that it has yet to seal, and does not pass for long once it is late.
@@ -167,11 +165,18 @@ impl Tails {
                 // Void slots do not count, but two windows that close hold a window of those that do.
                 let (began, voids_before) = *self.began.entry(place).or_insert((now, voids));
                 let overdue_from = began.tick.after(ledger.profile().window_slots);
+                let stage = tail.map_or(Stage::Filling, |it| it.stage);
+                if stage == Stage::Filling {
+                    outcome.note(now.tick >= overdue_from, "a lane unclosed when its seal was due");
+                    continue;
+                }
+                let (closed, voids_then) = *self.closed.entry(place).or_insert((now, voids));
+                let least = ledger.profile().slots_ahead() + ledger.profile().sealing_slots();
+                let had_time = voids == voids_then && now.tick >= closed.tick.after(least)
+                    || now.window > closed.window.after(1);
                 let is_late = voids == voids_before && now.tick >= overdue_from
                     || now.window > began.window.after(1);
-                if is_late
-                    && tail.is_some_and(|it| !matches!(it.stage, Stage::Committed | Stage::Sealed))
-                {
+                if is_late && had_time && matches!(stage, Stage::Complete(_)) {
                     let how = || format!("{place:?} passes, though it began at {began:?}");
                     outcome.require(!seat.passing, Promise::SealedOrFaulty, how);
                     outcome.note(true, "an overdue seal");
@@ -197,20 +202,24 @@ fn lists(
     }
 }
 
-/// No batch is saved twice, or saved and refused.
+/// No lane keeps a batch that was refused.
 fn check_planner(
     gateway: &Gateway,
     decided: &BTreeMap<(SectorId, PlacedBatch), bool>,
     outcome: &mut Outcome,
 ) {
-    let mut places = BTreeMap::new();
-    for append in &gateway.appends {
-        let place = (append.place.sector, append.place.placed);
-        if decided.get(&place) == Some(&true) {
-            let is_only = *places.entry(append.batch).or_insert(place) == place;
-            let is_sound = is_only && !gateway.refused.contains(&append.batch);
-            let how = || format!("{:?} is saved, and also refused or saved again", append.batch);
-            outcome.require(is_sound, Promise::NeverContradicted, how);
+    let mut kept = BTreeSet::new();
+    for Attempt { batch, masked, is_saved, is_cancelled, .. } in &gateway.attempts {
+        let is_kept = decided.get(&(masked.place().sector, masked.place().placed));
+        let how = || format!("{batch:?} was refused before its lane closed without it");
+        outcome.require(
+            is_kept == Some(&false) || !gateway.refused.contains(batch),
+            Promise::NeverContradicted,
+            how,
+        );
+        if is_kept == Some(&true) {
+            outcome.note(!kept.insert(batch), "a batch kept twice");
+            outcome.note(*is_cancelled && !is_saved, "a batch kept without a receipt");
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The real ledger behind a sequencer, with verifiers and nodes that do all that they owe at once.
 
+mod lanes;
 mod nodes;
 mod verifiers;
 
@@ -10,6 +11,7 @@ use protocol::{
 };
 use sim::founding::{self, NODES};
 
+use self::lanes::Lanes;
 use self::nodes::Nodes;
 use self::verifiers::Verifiers;
 use crate::{Millis, host};
@@ -23,6 +25,7 @@ pub(crate) struct Network {
     pool: Pool,
     verifiers: Verifiers,
     nodes: Nodes,
+    lanes: Lanes,
 }
 
 /// The transactions of the next block.
@@ -36,7 +39,14 @@ impl Network {
     pub(crate) fn new(profile: Profile) -> Self {
         let ledger = founding::with_nodes(profile, verifiers::SEATS);
         let (nodes, verifiers) = (Nodes::new(NODES), Verifiers::new());
-        Self { ledger, halted_until: 0, pool: Pool::default(), verifiers, nodes }
+        Self {
+            ledger,
+            halted_until: 0,
+            pool: Pool::default(),
+            verifiers,
+            nodes,
+            lanes: Lanes::default(),
+        }
     }
 
     pub(crate) fn step(&mut self) {
@@ -44,7 +54,7 @@ impl Network {
         if now < self.halted_until || !now.is_multiple_of(BLOCK_MS) {
             return;
         }
-        self.verifiers.vote(&self.ledger, &mut self.pool);
+        self.verifiers.vote(&self.ledger, &self.lanes, &mut self.pool);
         self.nodes.work(&self.ledger, &mut self.pool);
         if !self.pool.0.is_empty() {
             self.ledger.apply_unchecked(self.ledger.height() + 1, std::mem::take(&mut self.pool.0));
@@ -56,8 +66,10 @@ impl Network {
         let request = Request { name, bytes: request };
         let reply =
             match self.ledger.committee().verifiers.iter().position(|it| it.peer.key == peer) {
-                Some(seat) => self.verifiers.answer(seat, &self.ledger, &mut self.pool, request),
-                None => self.nodes.answer(peer, &self.ledger, request),
+                Some(seat) => {
+                    self.verifiers.answer(seat, &self.ledger, &self.lanes, &mut self.pool, request)
+                }
+                None => self.nodes.answer(peer, &self.ledger, &mut self.lanes, request),
             };
         reply.unwrap_or_else(|| panic!("no model answers {name}"))
     }

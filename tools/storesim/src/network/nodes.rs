@@ -1,30 +1,28 @@
 //! Nodes that keep every batch as it came, and commit to a seal as soon as one is due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledger::{Answers, Ledger};
 use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, SealedRoot};
+use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd, MaskBatch};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{
-    BatchList, CertifyBatch, ExpectBatches, FreePadsBySeal, ListBatches, MaskBatch, SealSoon,
-    Tails, TailsOf,
-};
+use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, SealSoon, Tails, TailsOf};
 use protocol::{
-    Action, Masked, PadId, PadState, PlacedBatch, PublicKey, ReplicaId, SealCommit, SecretKey,
-    SectorId, Signed, Stage,
+    Action, ChainHash, Committed, LaneId, PadId, PadState, PublicKey, ReplicaId, SealCommit,
+    SecretKey, Signed, Stage,
 };
 use sim::founding;
 
-use super::{Pool, Reply, Request, ask};
+use super::{Lanes, Pool, Reply, Request, ask};
 
 pub(super) struct Nodes {
     keys: Vec<SecretKey>,
     bytes: BTreeMap<DataRoot, Bytes>,
-    /// Those that were masked, and that the ledger has neither saved nor refused.
-    undecided: Vec<(SectorId, PlacedBatch)>,
-    saved: BTreeMap<(SectorId, u32), Vec<Batch>>,
+    unclosed: BTreeSet<LaneId>,
+    /// All that a lane was sent, and after its close only what it keeps.
+    saved: BTreeMap<LaneId, Vec<Batch>>,
     /// The ledger's height at which they last looked for work.
     worked_at: u64,
 }
@@ -32,8 +30,8 @@ pub(super) struct Nodes {
 impl Nodes {
     pub(super) fn new(count: usize) -> Self {
         let keys = (0..count).map(|node| founding::key("node", node)).collect();
-        let (bytes, undecided, saved, worked_at) = Default::default();
-        Self { keys, bytes, undecided, saved, worked_at }
+        let (bytes, unclosed, saved, worked_at) = Default::default();
+        Self { keys, bytes, unclosed, saved, worked_at }
     }
 
     pub(super) fn work(&mut self, ledger: &Ledger, pool: &mut Pool) {
@@ -62,13 +60,11 @@ impl Nodes {
 
     /// Comes after each block, since the ledger forgets a segment's batches once it is sealed.
     pub(super) fn learn(&mut self, ledger: &Ledger) {
-        self.undecided.retain(|&(sector, placed)| {
-            let outcome = ledger.saved_batch(&CertifyBatch { sector, placed });
-            if let Some(Ok(_)) = outcome {
-                let batches = self.saved.entry((sector, placed.segment)).or_default();
-                batches.extend(Some(placed.batch).filter(|it| !batches.contains(it)));
-            }
-            outcome.is_none()
+        self.unclosed.retain(|&lane| {
+            let Some(LaneEnd::Kept(kept)) = ledger.answer(&EndOfLane(lane)) else { return true };
+            self.saved.remove(&lane);
+            self.saved.extend((!kept.is_empty()).then_some((lane, kept)));
+            false
         });
     }
 
@@ -76,14 +72,15 @@ impl Nodes {
         &mut self,
         node: PublicKey,
         ledger: &Ledger,
+        lanes: &mut Lanes,
         request: Request,
     ) -> Option<Reply> {
         let key = self.keys.iter().find(|key| key.public() == node).expect("it is a node").clone();
         let free = || vec![(ledger.profile().seal, free_pads(ledger, &key).len() as u32)];
         (request.serve(|FreePadsBySeal| free()))
-            .or_else(|| request.serve(|_: ExpectBatches| Ok(())))
+            .or_else(|| request.serve(|_: ExpectLane| Ok(())))
             .or_else(|| request.serve(|_: SealSoon| Ok(())))
-            .or_else(|| request.serve(|call| self.mask(ledger, &key, call)))
+            .or_else(|| request.serve(|call| self.mask(ledger, lanes, &key, call)))
             .or_else(|| request.serve(|call| self.read(ledger, call)))
             .or_else(|| request.serve(|call| self.list_roots(ledger, call)))
             .or_else(|| {
@@ -96,23 +93,24 @@ impl Nodes {
     fn mask(
         &mut self,
         ledger: &Ledger,
+        lanes: &mut Lanes,
         key: &SecretKey,
         call: MaskBatch,
-    ) -> Result<Signed<Masked>, NodeError> {
-        let info = ledger.answer(&Locate(call.sector)).flatten().ok_or(NodeError::NotFound)?;
-        let seat = info.seats.iter().find(|seat| seat.node.key == key.public());
-        let replica = seat.ok_or(NodeError::NotFound)?.replica;
-        let free = free_pads(ledger, key);
-        let any = || free.get(rand::random_range(0..free.len().max(1))).copied();
-        let pad = call.pad.or_else(any).ok_or(NodeError::NoPad)?;
-        let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
-        let placed = PlacedBatch { segment: call.segment, batch };
-        self.bytes.insert(batch.hash, call.bytes);
-        self.undecided.push((call.sector, placed));
-        let expires = ledger.time().tick.after(Masked::MAX_LIFE_TICKS / 2);
-        let masked =
-            Masked { replica, placed, pad, commitment: Commitment(key.public().0), expires };
-        Ok(Signed::new(masked, &ledger.genesis().key, key))
+    ) -> Result<Signed<Committed>, NodeError> {
+        let header = call.header.statement;
+        ledger.lane(header.lane).ok_or(NodeError::Invalid)?;
+        assert_eq!(Batch::of(header.batch.first_page, &call.bytes), Ok(header.batch));
+        self.bytes.insert(header.batch.hash, call.bytes);
+        self.unclosed.insert(header.lane);
+        let batches = self.saved.entry(header.lane).or_default();
+        if let Err(place) = batches.binary_search(&header.batch) {
+            batches.insert(place, header.batch);
+        }
+        lanes.commit(ledger, key.public(), header);
+        // Only real verifiers look at the parent.
+        let (parent, commitment) = (ChainHash::START, Commitment(key.public().0));
+        let committed = Committed { header: header.hash(), parent, commitment };
+        Ok(Signed::new(committed, &ledger.genesis().key, key))
     }
 
     fn read(&self, ledger: &Ledger, call: Read) -> Result<Chunks, NodeError> {
@@ -147,7 +145,7 @@ impl Nodes {
         segment: u32,
     ) -> Result<&[Batch], NodeError> {
         let lasting = ledger.answer(&Locate(sector)).flatten();
-        Ok(lasting.and(self.saved.get(&(sector, segment))).ok_or(NodeError::NotFound)?)
+        Ok(lasting.and(self.saved.get(&LaneId { sector, segment })).ok_or(NodeError::NotFound)?)
     }
 }
 

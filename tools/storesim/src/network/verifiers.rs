@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::{Answers, Ledger};
+use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
     SectorsOf,
@@ -16,7 +17,7 @@ use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Action, Finding, ReplicaId, Scope, SecretKey, Statement, UnixTime, Vote};
 use sim::founding;
 
-use super::{Pool, Reply, Request};
+use super::{Lanes, Pool, Reply, Request};
 use crate::{Millis, host};
 
 pub(super) const SEATS: usize = 4;
@@ -38,9 +39,10 @@ impl Verifiers {
         Self { keys, next_slot: 0, signed: BTreeMap::new() }
     }
 
-    pub(super) fn vote(&mut self, ledger: &Ledger, pool: &mut Pool) {
+    pub(super) fn vote(&mut self, ledger: &Ledger, lanes: &Lanes, pool: &mut Pool) {
         let mut rounds = Vec::from_iter(ledger.rounds().filter(|round| !round.is_slot()));
-        if self.next_slot <= host::now() {
+        let is_slot = self.next_slot <= host::now();
+        if is_slot {
             self.next_slot = host::now() + Millis::from(ledger.profile().slot_ms);
             rounds.extend(ledger.rounds().find(|round| round.is_slot()));
         }
@@ -56,7 +58,7 @@ impl Verifiers {
             serial: it.serial,
             finding: Finding::Sound,
         });
-        for vote in reports.chain(findings) {
+        for vote in reports.chain(findings).chain(lanes.votes(ledger, is_slot)) {
             self.keys.iter().for_each(|key| pool.add(ledger, key, Action::Vote(vote.clone())));
         }
     }
@@ -65,6 +67,7 @@ impl Verifiers {
         &mut self,
         seat: usize,
         ledger: &Ledger,
+        lanes: &Lanes,
         pool: &mut Pool,
         request: Request,
     ) -> Option<Reply> {
@@ -89,11 +92,14 @@ impl Verifiers {
             question::<CustodyOf>,
             question::<IsDecoded>,
             question::<GetStatus>,
+            question::<TermsOf>,
+            question::<EndOfLane>,
         ];
         (questions.into_iter().find_map(|question| question(ledger, request)))
             .or_else(|| request.serve(submit))
             .or_else(|| request.serve(|ReadClock| Some(clock())))
             .or_else(|| request.hold(|_: Collect| None))
+            .or_else(|| request.hold(|_: Commit| None))
             .or_else(|| request.serve(|HasLostHistory| false))
             .or_else(|| {
                 request.serve(|CertifyCommittee| Some(self.sign(seat, ledger.committee().clone())))
@@ -105,7 +111,9 @@ impl Verifiers {
             })
             .or_else(|| {
                 request.hold(|call: CertifyBatch| {
-                    Some(Some(ledger.saved_batch(&call)?.map(|saved| self.sign(seat, saved))))
+                    let outcome =
+                        ledger.saved_batch(&call).or_else(|| lanes.saved(&call).map(Ok))?;
+                    Some(Some(outcome.map(|saved| self.sign(seat, saved))))
                 })
             })
     }

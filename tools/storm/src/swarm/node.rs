@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use daemon::lock;
 use proof::{LEAF_BYTES, Opening};
+use protocol::calls::lanes::{ExpectLane, MaskBatch};
 use protocol::calls::node::{Challenge, FetchSealed, ListRoots, Proof, Read, Target};
-use protocol::calls::tails::MaskBatch;
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
 
@@ -45,7 +45,8 @@ pub(super) fn router(swarm: Arc<Swarm>, index: u32, tail: Arc<Tail>) -> net::Rou
     let node = Node { swarm, index, tail, cheat, slanderer, friends: Mutex::default() };
     net::Router::new(Arc::new(node))
         .route(async |node: Arc<Node>, caller, challenge| node.prove(caller, challenge).await)
-        .route(async |node: Arc<Node>, _, call: MaskBatch| node.tail.mask(call).await)
+        .route(async |node: Arc<Node>, _, call: MaskBatch| node.tail.mask(call))
+        .route(async |node: Arc<Node>, _, ExpectLane(lane)| node.tail.expect(lane).await)
         .route(async |node: Arc<Node>, _, call: FetchSealed| node.tail.fetch_sealed(call).await)
         .route(async |node: Arc<Node>, _, call: ListRoots| {
             match call.replica == node.tail.replica {

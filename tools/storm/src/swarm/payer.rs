@@ -4,15 +4,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use bytes::Bytes;
-use client::{CertifyBatchError, Network, SubmitError};
+use client::Network;
+use futures::future::try_join_all;
 use load::Outcome;
-use proof::PAGE_BYTES;
-use protocol::calls::tails::{MaskBatch, Uncertified};
-use protocol::{Action, REPLICAS, Rejection};
+use proof::{Batch, PAGE_BYTES};
+use protocol::calls::lanes::{EndOfLane, ExpectLane, MaskBatch};
+use protocol::calls::node::NodeError;
+use protocol::{Action, BatchHeader, Call, ChainHash, LaneId, REPLICAS, Signed};
 use tokio::task::JoinSet;
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout};
 
 use super::{ASK_TIMEOUT, Swarm};
 use crate::news::Append;
@@ -22,12 +24,8 @@ use crate::state::tail_sector;
 /// A segment is filled for this share of a window, just short of when the ledger would complete it.
 const FILLING_WINDOWS: f64 = 0.48;
 
-/// Where a sector's next batch goes.
-#[derive(Clone, Copy, Default)]
-struct Place {
-    segment: u32,
-    first_page: u32,
-}
+/// A batch that has no receipt after so many deadlines is sent again, in the next lane.
+const RECEIPT_DEADLINES: u32 = 3;
 
 struct Payer {
     swarm: Arc<Swarm>,
@@ -53,7 +51,7 @@ pub(super) async fn play(swarm: Arc<Swarm>, part: usize, network: Network) -> Re
 
 impl Payer {
     /// Sectors are out of step in their appends and in their segments, as in a network that has long
-    /// been running. Each new segment completes the last, so a node is never without a tail.
+    /// been running. Each lane is closed just before the next is opened, so a node is seldom without a tail.
     async fn fill_sector(self) {
         let plan = &self.swarm.plan;
         let profile = plan.profile();
@@ -62,61 +60,62 @@ impl Payer {
         let phase = f64::from(self.number + 1) / f64::from(plan.tails());
         let mut full_at = Instant::now() + filling.mul_f64(phase);
         let mut due = Instant::now() + interval.mul_f64(rand::random());
-        let mut place = Place::default();
-        loop {
-            sleep_until(due.into()).await;
-            let end_page = place.first_page + plan.batch_pages;
-            let fits = end_page <= self.swarm.specimen.layout.shared_pages();
-            if place.first_page > 0 && (due >= full_at || !fits) {
-                place = place.next_segment();
-                full_at = due + filling;
+        let lane = |segment| LaneId { sector: tail_sector(plan, self.number), segment };
+        let most_batches = (self.swarm.specimen.layout.shared_pages() - 1) / plan.batch_pages;
+        let mut is_repeat = false;
+        for lane in (0..profile.sector_segments).map(lane) {
+            if let Err(error) = self.open(lane).await {
+                return self.record(due, &Err(error));
             }
-            if place.segment == profile.sector_segments {
-                return;
+            let mut parent = ChainHash::START;
+            for index in 0..most_batches.max(1) {
+                sleep_until(due.into()).await;
+                let appended = self.append(lane, index, &mut parent).await;
+                is_repeat = appended.is_err() && !is_repeat;
+                if !is_repeat {
+                    self.record(due, &appended);
+                    while due <= Instant::now() {
+                        due += interval;
+                    }
+                }
+                if appended.is_err() || due >= full_at {
+                    break;
+                }
             }
-            let mut appended = self.append(place).await;
-            if is_misplaced(&appended) && place.segment + 1 < profile.sector_segments {
-                place = place.next_segment();
-                appended = self.append(place).await;
-            }
-            self.record(due, &appended);
-            if appended.is_ok() {
-                place.first_page += plan.batch_pages;
-            } else if is_closed(&appended) {
-                return;
-            }
-            while due <= Instant::now() {
-                due += interval;
-            }
+            full_at = due + filling;
+            _ = self.network.submit(Action::Freeze(lane)).await;
+            while self.network.ask(&EndOfLane(lane), ASK_TIMEOUT).await.is_err() {}
         }
     }
 
-    async fn append(&self, Place { segment, first_page }: Place) -> Result<()> {
-        let plan = &self.swarm.plan;
-        let sector = tail_sector(plan, self.number);
-        let mut bytes = vec![0; plan.batch_pages as usize * PAGE_BYTES];
+    async fn open(&self, lane: LaneId) -> Result<()> {
+        self.network.submit(Action::OpenLane { lane, lease: None }).await?;
+        self.call_nodes(&ExpectLane(lane)).await
+    }
+
+    async fn append(&self, lane: LaneId, index: u32, parent: &mut ChainHash) -> Result<()> {
+        let (network, pages) = (&self.network, self.swarm.plan.batch_pages);
+        let mut bytes = vec![0; pages as usize * PAGE_BYTES];
         rand::fill(&mut bytes[..]);
-        let call = MaskBatch { sector, segment, first_page, pad: None, bytes: Bytes::from(bytes) };
-        let mask_on = async |seat: usize| {
-            let node = plan.synthetic_node(self.number as usize * REPLICAS + seat);
-            anyhow::Ok(self.network.client().call(&node, &call, ASK_TIMEOUT).await??)
-        };
-        let signed = tokio::try_join!(mask_on(0), mask_on(1), mask_on(2))?;
-        let placed = signed.0.statement.placed;
-        let submitted = self.network.submit(Action::AppendBatch(Box::new(signed.into())));
+        let batch = Batch::of(index * pages, &bytes)?;
+        let is_last = batch.end_page() >= self.swarm.specimen.layout.shared_pages();
+        let header = BatchHeader { lane, index, parent: *parent, batch, is_last };
+        *parent = header.hash();
+        let header = Signed::new(header, &network.genesis().key, network.key());
+        let call = MaskBatch { header, bytes: Bytes::from(bytes) };
+        let patience = network.genesis().profile.deadline() * RECEIPT_DEADLINES;
         let certified = async {
-            loop {
-                match self.network.certify_batch(sector, placed).await {
-                    Ok(_) => return Ok(()),
-                    Err(CertifyBatchError::Uncertified(why)) => bail!(why),
-                    Err(CertifyBatchError::Unknown(_)) => {}
-                }
-            }
+            Ok(timeout(patience, network.certify_batch(lane.sector, lane.place(batch))).await??)
         };
-        tokio::select! {
-            certified = certified => certified,
-            Err(SubmitError::Rejected(why) | SubmitError::TurnedAway(why)) = submitted => bail!(why),
-        }
+        tokio::try_join!(self.call_nodes(&call), certified).map(drop)
+    }
+
+    async fn call_nodes<T>(&self, call: &impl Call<Reply = Result<T, NodeError>>) -> Result<()> {
+        let call_seat = |seat: usize| async move {
+            let node = self.swarm.plan.synthetic_node(self.number as usize * REPLICAS + seat);
+            anyhow::Ok(self.network.client().call(&node, call, ASK_TIMEOUT).await??)
+        };
+        try_join_all((0..REPLICAS).map(call_seat)).await.map(drop)
     }
 
     /// A cheater's miss closes its sector, so the appends to that one are not counted.
@@ -136,21 +135,4 @@ impl Payer {
         let append = Append { due: SystemTime::now() - took, took, outcome };
         self.swarm.news.send_modify(|news| news.appends.push(append));
     }
-}
-
-impl Place {
-    fn next_segment(self) -> Self {
-        Self { segment: self.segment + 1, first_page: 0 }
-    }
-}
-
-/// The ledger had completed the segment already, or the sector is closed.
-fn is_misplaced(appended: &Result<()>) -> bool {
-    let Err(error) = appended else { return false };
-    error.downcast_ref() == Some(&Rejection::Misplaced) || error.is::<Uncertified>()
-}
-
-fn is_closed(appended: &Result<()>) -> bool {
-    let Err(error) = appended else { return false };
-    error.downcast_ref() == Some(&Rejection::Closed) || error.is::<Uncertified>()
 }

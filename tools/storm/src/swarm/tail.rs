@@ -15,12 +15,13 @@ use proof::{
     Batch, CHUNK_BYTES, DataRoot, DataTree, Mask, MaskedTrees, Opening, PAGE_BYTES, PageRoots,
     PageTree, SealedRoot,
 };
+use protocol::calls::lanes::{MaskBatch, Open, SignedBatch, TermsOf};
 use protocol::calls::node::{Chunks, FetchSealed, NodeError, Roots, Target};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{BatchesOf, MaskBatch, SegmentBatches, Tails};
+use protocol::calls::tails::{BatchesOf, SegmentBatches, Tails};
 use protocol::{
-    Action, Masked, PadId, PlacedBatch, REPLICAS, ReplicaId, RoundId, SealCommit, Signed, Stage,
-    TailSegment,
+    Action, BatchHeader, ChainHash, Committed, LaneId, LaneTerms, PlacedBatch, REPLICAS, ReplicaId,
+    RoundId, SealCommit, Signed, Stage, TailSegment,
 };
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -39,6 +40,8 @@ pub(super) struct Tail {
 
 #[derive(Default)]
 struct Held {
+    /// By segment: its lane, and what this node has signed in it.
+    lanes: BTreeMap<u32, (LaneTerms, Vec<SignedBatch>)>,
     batches: HashMap<PlacedBatch, (Bytes, PageRoots, PageTree)>,
     sealed: BTreeMap<u32, (DataRoot, SealedRoot)>,
     /// The latest slot that drew a masked page.
@@ -52,29 +55,46 @@ impl Tail {
         Self { replica, swarm, index, network, held: Mutex::default() }
     }
 
-    /// Each segment has the pad with its own number.
-    pub(super) async fn mask(
-        self: &Arc<Self>,
-        call: MaskBatch,
-    ) -> Result<Signed<Masked>, NodeError> {
-        let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
-        let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
-        let placed = PlacedBatch { segment: call.segment, batch };
+    pub(super) async fn expect(&self, lane: LaneId) -> Result<(), NodeError> {
+        let terms = self.network.ask(&TermsOf(lane), ASK_TIMEOUT).await;
+        let terms = terms.map_err(|_| NodeError::Busy)?.ok_or(NodeError::NotFound)?;
+        lock(&self.held).lanes.entry(lane.segment).or_insert((terms, Vec::new()));
+        Ok(())
+    }
+
+    /// The payer announces each lane, and sends its batches one at a time.
+    pub(super) fn mask(self: &Arc<Self>, call: MaskBatch) -> Result<Signed<Committed>, NodeError> {
+        let header = call.header.statement;
+        let placed = header.lane.place(header.batch);
         let tree = DataTree::build(&call.bytes).map_err(|_| NodeError::Invalid)?;
         let mut bytes = Vec::from(call.bytes);
-        let masking = self.mask_of(&placed).apply(&self.pad_pages(&batch), &mut bytes);
+        let masking = self.mask_of(&placed).apply(&self.pad_pages(&header.batch), &mut bytes);
         masking.map_err(|_| NodeError::Invalid)?;
         let roots = PageRoots::of(&bytes);
-        let masked = Masked {
-            replica: self.replica,
-            placed,
-            pad: PadId(placed.segment),
-            commitment: roots.commitment(),
-            expires: now.tick.after(Masked::MAX_LIFE_TICKS),
-        };
-        lock(&self.held).batches.insert(placed, (bytes.into(), roots, (&tree).into()));
+        let mut held = lock(&self.held);
+        let (terms, chain) = held.lanes.get_mut(&placed.segment).ok_or(NodeError::NotFound)?;
+        let parent = chain.last().map_or(ChainHash::START, |it| it.commits[0].statement.hash());
+        let committed = Committed { header: header.hash(), parent, commitment: roots.commitment() };
+        let signed = Signed::new(committed, &self.network.genesis().key, self.network.key());
+        chain.push(SignedBatch { header: call.header, commits: vec![signed.clone()] });
+        tokio::spawn(self.clone().carry(terms.clone(), header));
+        held.batches.insert(placed, (bytes.into(), roots, (&tree).into()));
         tokio::spawn(self.clone().learn_outcome(placed));
-        Ok(Signed::new(masked, &self.network.genesis().key, self.network.key()))
+        Ok(signed)
+    }
+
+    /// Gets a batch's lock certificate, and answers its first challenge.
+    async fn carry(self: Arc<Self>, terms: LaneTerms, header: BatchHeader) -> Option<()> {
+        let BatchHeader { lane, index, batch, .. } = header;
+        let since = |first: u32| {
+            lock(&self.held).lanes[&lane.segment].1[first as usize..=index as usize].to_vec()
+        };
+        let lock = self.network.lock_batch(&terms, since, index).await.ok()?;
+        let (seat, mut openings) = (self.replica.number as u8, Vec::new());
+        for target in terms.first_challenge(seat.into(), batch, &lock.signature) {
+            openings.push(self.open(target).await?);
+        }
+        self.network.open_batch(&terms, &Open { lock, seat, openings }).await.ok()
     }
 
     /// A real node asks once a slot whether a batch that it holds has been saved.
@@ -82,7 +102,7 @@ impl Tail {
         let slot = self.network.genesis().profile.slot();
         let question = BatchesOf { sector: self.replica.sector, segment };
         sleep(slot.mul_f64(rand::random())).await;
-        for _ in 0..Masked::MAX_LIFE_TICKS {
+        for _ in 0..self.network.genesis().profile.window_slots {
             if let Ok(Some(listed)) = self.network.ask(&question, ASK_TIMEOUT).await
                 && (listed.is_complete || listed.batches.contains(&batch))
             {
@@ -97,7 +117,8 @@ impl Tail {
 
     fn mask_of(&self, placed: &PlacedBatch) -> Mask {
         let node = self.network.key().public();
-        PadId(placed.segment).mask(&self.network.genesis().key, &node, self.replica, placed)
+        let pad = lock(&self.held).lanes[&placed.segment].0.nodes[self.replica.number as usize].pad;
+        pad.mask(&self.network.genesis().key, &node, self.replica, placed)
     }
 
     fn pad_pages(&self, batch: &Batch) -> Bytes {

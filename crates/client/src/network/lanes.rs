@@ -1,0 +1,93 @@
+//! Trips 2 to 4 of a batch in a lane, which a node makes for itself and the owner's relay for all three.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
+use protocol::calls::verifier::Endorsed;
+use protocol::{Call, Certified, LaneTerms, Locked, Peer};
+use tokio::time::{Instant, sleep_until};
+
+use super::Network;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(640);
+
+impl Network {
+    /// Sends batch `index` to every verifier, and combines its lock certificate. `chain` gives the
+    /// batches from any earlier index up to it. This has no timeout of its own.
+    pub async fn lock_batch(
+        &self,
+        terms: &LaneTerms,
+        chain: impl Fn(u32) -> Vec<SignedBatch>,
+        index: u32,
+    ) -> Result<Certified<Locked>, LaneError> {
+        let header = chain(index).last().ok_or(LaneError::Invalid)?.header.statement.hash();
+        let combine = |shares: &[Endorsed<Locked>]| {
+            // A liar could replay a share for another batch.
+            let newest = shares.last().filter(|it| it.statement.chain.headers == header)?;
+            let same = shares.iter().filter(|it| it.statement == newest.statement);
+            self.combine(&newest.statement, same, terms.committee.quorum())
+        };
+        self.collect_votes(terms, |next| Commit(chain(next.min(index))), combine).await
+    }
+
+    /// Sends a node's openings to every verifier, until 2f+1 have taken them. This has no timeout.
+    pub async fn open_batch(&self, terms: &LaneTerms, open: &Open) -> Result<(), LaneError> {
+        let enough = |taken: &[()]| (taken.len() >= terms.committee.quorum()).then_some(());
+        self.collect_votes(terms, |_| open.clone(), enough).await
+    }
+
+    /// Shows `settle` the votes so far after each new one. It fails once more than f have refused.
+    async fn collect_votes<C: Call<Reply = Result<V, LaneError>>, V: Send + 'static, T>(
+        &self,
+        terms: &LaneTerms,
+        call_from: impl Fn(u32) -> C,
+        settle: impl Fn(&[V]) -> Option<T>,
+    ) -> Result<T, LaneError> {
+        let mut replies = FuturesUnordered::new();
+        for verifier in &terms.committee.verifiers {
+            replies.push(self.vote_of(&verifier.peer, &call_from));
+        }
+        let (mut votes, mut refusal) = (Vec::new(), LaneError::Invalid);
+        while votes.len() + replies.len() >= terms.committee.quorum()
+            && let Some(reply) = replies.next().await
+        {
+            match reply {
+                Ok(vote) => votes.push(vote),
+                Err(error) => {
+                    refusal = error;
+                    continue;
+                }
+            }
+            if let Some(settled) = settle(&votes) {
+                return Ok(settled);
+            }
+        }
+        Err(refusal)
+    }
+
+    /// Calls one verifier until it votes or refuses. `call_from` is told which batch it lacks first.
+    async fn vote_of<C: Call<Reply = Result<V, LaneError>>, V: Send + 'static>(
+        &self,
+        verifier: &Peer,
+        call_from: &impl Fn(u32) -> C,
+    ) -> Result<V, LaneError> {
+        let (mut call, mut pause) = (Arc::new(call_from(u32::MAX)), FIRST_PAUSE);
+        loop {
+            let due = Instant::now() + pause;
+            // A call outlives the quorum, so that the slowest verifier still gets every batch.
+            let (network, verifier, sent) = (self.clone(), verifier.clone(), call.clone());
+            let reply = tokio::spawn(async move { network.call_verifier(&verifier, &*sent).await });
+            match reply.await {
+                Ok(Ok(Err(LaneError::Behind { next }))) => call = Arc::new(call_from(next)),
+                Ok(Ok(Err(LaneError::Pending)) | Err(_)) | Err(_) => {}
+                Ok(Ok(vote)) => return vote,
+            }
+            sleep_until(due).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! Opening, freezing and closing lanes, while verifiers hold batches that the ledger lacks.
+
+use ledger::Answers;
+use protocol::calls::lanes::{EndOfLane, LaneEnd, TermsOf};
+use protocol::calls::question::{Fate, FateOf, Locate};
+use protocol::calls::report::VerdictsOf;
+use protocol::calls::tails::Uncertified;
+use protocol::*;
+
+use crate::tail_world::{PADS, WINDOW_SLOTS, batch_at, profile};
+use crate::world::{Conduct, World, key, payer, treasury, verifier};
+
+/// An unused lane, in a world whose verifiers give tips only when a test says so.
+fn unused_lane(nodes: u32) -> (World, LaneId) {
+    let mut world = World::with_pads(nodes);
+    world.gives_tips = false;
+    let sector = world.open();
+    let lane = world.open_lane(sector);
+    (world, lane)
+}
+
+/// So many single pages after what the ledger has, under a lock certificate.
+fn ahead(world: &World, lane: LaneId, count: u32) -> LockedBatches {
+    let end_page = world.ledger.lane(lane).unwrap().chain.end_page;
+    let batch = |page| world.committed(lane.sector, batch_at(lane.segment, end_page + page, 1));
+    world.locked(lane, &Vec::from_iter((0..count).map(batch))).unwrap()
+}
+
+/// How many batches the lane has closed with.
+fn kept(world: &World, lane: LaneId) -> Option<usize> {
+    match world.ledger.answer(&EndOfLane(lane))? {
+        LaneEnd::Kept(batches) => Some(batches.len()),
+        LaneEnd::Forgotten => panic!("forgotten too soon"),
+    }
+}
+
+const WAYS_TO_FREEZE: [fn(&mut World, LaneId); 10] = [
+    |world, lane| _ = world.must(&payer(), Action::Freeze(lane)),
+    |world, lane| _ = world.must(&key("node", 1), Action::Freeze(lane)),
+    |world, lane| _ = world.must(&payer(), Action::CloseSector(lane.sector)),
+    |world, LaneId { sector, segment }| {
+        _ = world.must(&payer(), Action::Demand { sector, segment })
+    },
+    |world, _| _ = world.must(&payer(), Action::TakeLease { lease: LeaseId(1), after: None }),
+    |world, _| _ = world.must(&key("operator", 0), Action::Leave { node: key("node", 0).public() }),
+    |world, _| world.ledger.expect_handover(),
+    |world, _| world.slots(profile().lane_rent_ticks()),
+    |world, _| {
+        world.conduct[2] = Conduct::Dead;
+        world.slots(12);
+    },
+    |world, _| {
+        world.vote(3, Vote::Journal { id: 1, replaces: None });
+        world.vote(3, Vote::Journal { id: 2, replaces: Some(1) });
+    },
+];
+
+#[test]
+fn whatever_ends_a_lane_waits_for_three_tips_and_keeps_the_longest() {
+    for (way, freeze) in WAYS_TO_FREEZE.into_iter().enumerate() {
+        let (mut world, lane) = unused_lane(3);
+        let mut tips = [None, Some(ahead(&world, lane, 3)), Some(ahead(&world, lane, 1))];
+        tips.rotate_left(way % 3);
+        freeze(&mut world, lane);
+        for (voter, tip) in (0..).zip(tips) {
+            assert!(kept(&world, lane).is_none() && world.sector(lane.sector).open, "way {way}");
+            assert!(matches!(world.stages(0)[..], [Stage::Unused | Stage::Filling]));
+            (0..2).for_each(|_| world.vote(voter, Vote::Tip(lane, tip.clone())));
+            world.ledger.assert_invariants();
+        }
+        assert_eq!(kept(&world, lane), Some(3), "way {way}");
+        assert!(matches!(world.stages(0)[..], [Stage::Complete(_)]));
+    }
+}
+
+#[test]
+fn a_lane_that_closes_empty_ends_its_sector_and_frees_its_pads_and_its_escrow() {
+    for freeze in WAYS_TO_FREEZE {
+        let (mut world, lane) = unused_lane(3);
+        let late = ahead(&world, lane, 1);
+        freeze(&mut world, lane);
+        world.give_tips();
+        world.vote(0, Vote::Advance(lane, late));
+        assert_eq!((kept(&world, lane), world.ask(TermsOf(lane))), (Some(0), None));
+        let outcome = world.batch_outcome(lane.sector, batch_at(0, 0, 1));
+        assert_eq!(outcome, Some(Err(Uncertified::Refused)));
+        assert_eq!(world.ask(FateOf(vec![lane.replica(0)])), [Fate::Released]);
+        assert_eq!(world.free_pads(1).len() as u32, PADS);
+        assert_eq!(world.status().escrow, Credits::ZERO);
+        world.ledger.assert_invariants();
+    }
+}
+
+#[test]
+fn no_tip_counts_before_the_freeze_and_no_stranger_can_order_one() {
+    let (mut world, lane) = unused_lane(4);
+    let outsider = 6 - world.holders(lane.sector).iter().sum::<u32>();
+    for stranger in [treasury(), key("node", outsider), key("verifier", 0)] {
+        world.rejects(&stranger, Action::Freeze(lane), Rejection::Unauthorised);
+    }
+    (0..4).for_each(|voter| world.vote(voter, Vote::Tip(lane, None)));
+    world.must(&payer(), Action::Freeze(lane));
+    world.vote(0, Vote::Tip(lane, None));
+    assert_eq!(kept(&world, lane), None);
+}
+
+#[test]
+fn batches_without_their_own_lock_certificate_are_neither_taken_nor_counted_as_a_tip() {
+    let lies: [fn(&mut LockedBatches); 5] = [
+        |it| it.lock.0[5] ^= 1,
+        |it| it.batches[0].commitments[2].0[0] ^= 1,
+        |it| it.batches[1].is_last = true,
+        |it| it.batches.truncate(1),
+        |it| (it.first, _) = (1, it.batches.remove(0)),
+    ];
+    for lie in lies {
+        let (mut world, lane) = unused_lane(3);
+        let mut shown = ahead(&world, lane, 2);
+        lie(&mut shown);
+        world.must(&payer(), Action::Freeze(lane));
+        for vote in [Vote::Advance(lane, shown.clone()), Vote::Tip(lane, Some(shown))] {
+            let mut world = world.clone();
+            world.vote(3, vote);
+            (0..2).for_each(|voter| world.vote(voter, Vote::Tip(lane, None)));
+            assert_eq!(kept(&world, lane), None);
+            world.vote(2, Vote::Tip(lane, None));
+            assert_eq!(kept(&world, lane), Some(0));
+        }
+    }
+}
+
+#[test]
+fn a_withheld_tip_delays_verdicts_but_makes_nobody_overdue() {
+    let (mut world, lane) = unused_lane(3);
+    world.vote(0, Vote::Advance(lane, ahead(&world, lane, 1)));
+    world.windows(4);
+    let verdicts = |world: &World| world.ask(VerdictsOf { from: Window(1), until: Window(4) });
+    assert!(kept(&world, lane).is_none() && !verdicts(&world).delayed.is_empty());
+
+    world.give_tips();
+    world.slots(WINDOW_SLOTS / 4);
+    world.assert_no_faults_but(&[]);
+    world.slots_sealing(WINDOW_SLOTS, &[2]);
+    world.assert_no_faults_but(&[2]);
+    assert!(world.faults(2).iter().any(|(_, faults)| faults.overdue > 0));
+    assert!(verdicts(&world).delayed.is_empty());
+}
+
+#[test]
+fn an_unclosed_lane_does_not_excuse_an_earlier_segment() {
+    let (mut world, first) = unused_lane(3);
+    world.advance(first.sector, world.next_segment(first.sector));
+    world.save_batch(first.sector, 1);
+    world.slots_sealing(WINDOW_SLOTS, &[2]);
+    world.assert_no_faults_but(&[2]);
+    assert_eq!(world.faults(2)[0].1.overdue, 1);
+}
+
+#[test]
+fn a_fault_is_marked_at_once_but_repair_waits_for_the_close_and_copies_all_that_is_kept() {
+    let (mut world, first) = unused_lane(4);
+    let (sector, [dead, ..]) = (first.sector, world.holders(first.sector));
+    let spare = 6 - world.holders(sector).iter().sum::<u32>();
+    world.advance(sector, world.next_segment(sector));
+    world.seal_all_but(&[]);
+    let lane = world.open_lane(sector);
+    world.conduct[dead as usize] = Conduct::Dead;
+    world.windows(profile().repair_after + 2);
+    assert!(!world.faults(dead).is_empty() && world.repairs_for(spare).is_empty());
+
+    world.vote(0, Vote::Tip(lane, Some(ahead(&world, lane, 1))));
+    world.give_tips();
+    world.slots(1);
+    assert_eq!(world.repairs_for(spare)[0].segments, 2);
+}
+
+#[test]
+fn a_sector_outlives_its_term_until_its_lane_has_closed() {
+    for batches_known in [0, 1] {
+        let mut world = World::with_pads(3);
+        world.gives_tips = false;
+        let sector = world.open_for(1);
+        let lane = world.open_lane(sector);
+        world.vote(0, Vote::Advance(lane, ahead(&world, lane, batches_known)));
+        world.windows(profile().open_windows + 3);
+        world.vote(0, Vote::Tip(lane, Some(ahead(&world, lane, 1))));
+        world.give_tips();
+        world.slots_sealing(2 * WINDOW_SLOTS, &[]);
+        assert_eq!((world.ask(Locate(sector)), world.status().escrow), (None, Credits::ZERO));
+        world.assert_no_faults_but(&[]);
+    }
+}
+
+#[test]
+fn taking_the_lease_closes_earlier_lanes_and_the_predecessor_opens_no_more() {
+    let (mut world, old) = unused_lane(3);
+    let other = world.open();
+    let stale = world.opening_lane(other);
+    world.must(&payer(), Action::TakeLease { lease: LeaseId(1), after: None });
+    world.rejects(&payer(), stale, Rejection::KeyInUse);
+    let new = world.open_lane(other);
+    assert!(world.sector(old.sector).open);
+    world.give_tips();
+    assert_eq!((kept(&world, old), kept(&world, new)), (Some(0), None));
+}
+
+#[test]
+fn lanes_open_while_a_newcomer_is_awaited_and_stop_only_when_the_handover_is_due() {
+    let (mut world, lane) = unused_lane(3);
+    let [early, late] = [(); 2].map(|()| world.open());
+    let old = key("verifier", 3).public();
+    world.must(&treasury(), Action::ReplaceVerifier { old, new: verifier(4) });
+    world.open_lane(early);
+    assert!(!world.ledger.lane(lane).unwrap().is_frozen);
+
+    world.ledger.expect_handover();
+    world.give_tips();
+    world.rejects(&payer(), world.opening_lane(late), Rejection::Busy);
+    let mut cancelled = world.clone();
+    cancelled.must(&treasury(), Action::CancelReplacement);
+    cancelled.open_lane(late);
+
+    world.ledger.hand_over(world.ledger.height() + 1, [0; 32], &[]);
+    let lane = world.open_lane(late);
+    assert_eq!(world.ask(TermsOf(lane)).unwrap().committee.epoch, 1);
+    world.ledger.assert_invariants();
+}
+
+#[test]
+fn a_verifier_that_has_lost_its_journal_gives_no_tip_in_older_lanes() {
+    let (mut world, older) = unused_lane(3);
+    let first = Vote::Journal { id: 1, replaces: None };
+    world.vote(0, first.clone());
+    assert!(!world.ledger.lane(older).unwrap().is_frozen);
+    world.vote(0, Vote::Journal { id: 2, replaces: Some(1) });
+    (0..3).for_each(|voter| world.vote(voter, Vote::Tip(older, None)));
+    assert_eq!(kept(&world, older), None);
+    world.vote(3, Vote::Tip(older, None));
+    assert_eq!(kept(&world, older), Some(0));
+
+    // Neither a replay nor a liar's next journal freezes lanes again within the window.
+    let sector = world.open();
+    let newer = world.open_lane(sector);
+    let third = Vote::Journal { id: 3, replaces: Some(2) };
+    [first, third.clone()].into_iter().for_each(|vote| world.vote(0, vote));
+    assert!(world.ledger.lane(newer).is_some_and(|it| !it.is_frozen && !it.excludes(0)));
+    world.slots(WINDOW_SLOTS);
+    world.vote(0, third);
+    assert_eq!(world.ledger.journal_of(key("verifier", 0).public()), Some(3));
+}
+
+#[test]
+fn an_unused_lane_pays_rent_for_its_time_and_can_be_renewed_in_place() {
+    let mut world = World::with_pads(3);
+    let sector = world.open();
+    let before = world.balance(&payer());
+    let lane = world.open_lane(sector);
+    let terms = world.ask(TermsOf(lane));
+    world.slots(WINDOW_SLOTS);
+    world.open_lane(sector);
+    world.slots(WINDOW_SLOTS + WINDOW_SLOTS / 2);
+    assert_eq!(world.ask(TermsOf(lane)), terms);
+    world.must(&payer(), Action::Freeze(lane));
+    assert_eq!(before - world.balance(&payer()), profile().lane_rent().times(5u32).share(1, 4));
+}
+
+#[test]
+fn a_hoarder_pays_more_for_each_lane_once_half_of_the_pads_are_lent() {
+    let cost_of = |lanes: u32| {
+        let mut world = World::with_pads(3);
+        let sectors = Vec::from_iter((0..lanes).map(|_| world.open()));
+        let before = world.balance(&payer());
+        sectors.into_iter().for_each(|sector| _ = world.open_lane(sector));
+        world.slots(profile().lane_rent_ticks());
+        assert_eq!(world.free_pads(0).len() as u32, PADS);
+        before - world.balance(&payer())
+    };
+    assert_eq!(cost_of(PADS / 2), profile().lane_rent().times(PADS / 2));
+    assert!(cost_of(PADS) > profile().lane_rent().times(10 * PADS));
+}
+
+#[test]
+fn a_flood_of_single_pages_is_prepaid_and_comes_256_at_a_time() {
+    let mut world = World::on(Profile { seal: seal::Params::PRODUCTION, ..profile() }, 3, 3);
+    world.top_up_pads();
+    let sector = world.open();
+    let lane = world.open_lane(sector);
+    let (before, pages) = (world.balance(&treasury()), world.ledger.layout().shared_pages());
+    world.vote(3, Vote::Advance(lane, ahead(&world, lane, MAX_BATCHES_AHEAD + 1)));
+    assert_eq!(world.stages(0), [Stage::Unused]);
+    for done in (0..pages).step_by(MAX_BATCHES_AHEAD as usize) {
+        let count = MAX_BATCHES_AHEAD.min(pages - done);
+        world.vote(0, Vote::Advance(lane, ahead(&world, lane, count)));
+    }
+    assert_eq!(kept(&world, lane), Some(pages as usize));
+    assert_eq!(world.balance(&treasury()) - before, profile().batch_fee().times(pages - 1));
+    world.ledger.assert_invariants();
+}

@@ -1,0 +1,112 @@
+//! The calls and questions of lanes. Each message authenticates itself, so the owner may relay it.
+//! The fifth trip is the reply to [`super::tails::CertifyBatch`].
+
+use bytes::Bytes;
+use proof::{Batch, Opening};
+use serde::{Deserialize, Serialize};
+
+use super::node::{MAX_BULK_BYTES, NodeError};
+use super::verifier::Endorsed;
+use super::{asks, call};
+use crate::{
+    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Signed,
+    TrafficClass,
+};
+
+/// The owner announces a new lane to a node, which fetches its terms and dials the verifiers.
+/// `Ok` says that the node has the pad and is ready.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ExpectLane(pub LaneId);
+
+call!(ExpectLane, "node/expect-lane/1" => Result<(), NodeError>);
+
+/// Trip 1. A node masks and syncs a batch, after its predecessors, which may arrive later. It then
+/// replies, and also carries the batch through trips 2 to 4. A repeat gets the same reply.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MaskBatch {
+    /// Signed by the lane's owner.
+    pub header: Signed<BatchHeader>,
+    /// The batch.
+    pub bytes: Bytes,
+}
+
+call!(MaskBatch, "node/mask/2" => Result<Signed<Committed>, NodeError>,
+    CLASS: TrafficClass = TrafficClass::Bulk,
+    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
+
+/// One batch in a [`Commit`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedBatch {
+    /// Signed by the lane's owner.
+    pub header: Signed<BatchHeader>,
+    /// A node sends its own, and the relay all three.
+    pub commits: Vec<Signed<Committed>>,
+}
+
+/// Trip 2: consecutive batches of one lane, and usually just one. The reply is trip 3: the lock
+/// share for the last of them, once the verifier has all three nodes' signatures up to there.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Commit(pub Vec<SignedBatch>);
+
+call!(Commit, "verifier/commit/1" => Result<Endorsed<Locked>, LaneError>,
+    MAX_REQUEST_BYTES: usize = MAX_BATCHES_AHEAD as usize * 1024);
+
+/// Trip 4: one node's answer to a batch's first challenge. `Ok` says that it was right and in time.
+/// A wrong one counts against nobody, since anyone could have sent it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Open {
+    /// The batch's own lock certificate.
+    pub lock: Certified<Locked>,
+    /// The node's seat.
+    pub seat: u8,
+    /// One for each target of [`LaneTerms::first_challenge`].
+    pub openings: Vec<Opening>,
+}
+
+call!(Open, "verifier/open/1" => Result<(), LaneError>);
+
+/// The relay brings a node a lock certificate, and takes its answer to the verifiers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ShowLock(pub Certified<Locked>);
+
+call!(ShowLock, "node/show-lock/1" => Result<Open, NodeError>);
+
+/// Why one verifier did not vote. None of these is the network's word.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says what it means")]
+pub enum LaneError {
+    #[error("the verifier still waits for its ledger or for another node: ask again")]
+    Pending,
+    #[error("the verifier lacks earlier batches: send them all from index {next}")]
+    Behind { next: u32 },
+    #[error("the lane is frozen or closed")]
+    Frozen,
+    #[error("the verifier does not vote in this lane, or has locked another chain")]
+    Abstains,
+    #[error("the deadline has passed, or the verifier has restarted")]
+    Late,
+    #[error("a signature, a place or an opening is wrong")]
+    Invalid,
+}
+
+/// What are this lane's terms? Waits until it is opened. `None` if it has closed or can never open.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct TermsOf(pub LaneId);
+
+asks!(TermsOf, "ledger/lane-terms/1" => Option<LaneTerms>);
+
+/// How did this lane end? Waits until it has closed, or can never open.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct EndOfLane(pub LaneId);
+
+/// The answer to [`EndOfLane`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LaneEnd {
+    /// It keeps these batches, and no other can ever have a receipt. The list is *final*. If it is
+    /// empty, the sector is closed too.
+    Kept(Vec<Batch>),
+    /// It kept some, but was sealed over a window ago, and the ledger no longer knows which.
+    Forgotten,
+}
+
+asks!(EndOfLane, "ledger/lane-end/1" => LaneEnd);

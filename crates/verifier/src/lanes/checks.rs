@@ -1,0 +1,101 @@
+//! The costly checks of a lane's messages. They need no state, so any thread can make them.
+
+use std::sync::Arc;
+
+use ledger::Ledger;
+use proof::{Layout, Tie};
+use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
+use protocol::{
+    BatchHeader, Certified, Committed, LaneBatch, LaneTerms, Locked, NetworkKey, REPLICAS,
+};
+
+use super::voter::unclosed;
+
+/// A [`Commit`] whose signatures are those of its lane's owner and nodes.
+#[derive(Debug, Clone)]
+pub struct Commits {
+    /// The index of its first batch.
+    pub(super) first: u32,
+    pub(super) last: BatchHeader,
+    /// Each commitment, with its node's seat and its batch's header.
+    pub(super) signed: Vec<(usize, BatchHeader, Committed)>,
+}
+
+impl Commits {
+    /// Checks every signature.
+    pub fn check(ledger: &Ledger, Commit(batches): &Commit) -> Result<Self, LaneError> {
+        let first = batches.first().ok_or(LaneError::Invalid)?.header.statement;
+        let (terms, network) = (&unclosed(ledger, first.lane)?.terms, &ledger.genesis().key);
+        let mut checked = Self { first: first.index, last: first, signed: Vec::new() };
+        for (index, SignedBatch { header, commits }) in (u64::from(first.index)..).zip(batches) {
+            checked.last = header.statement;
+            require(checked.last.lane == terms.id && u64::from(checked.last.index) == index)?;
+            require((1..=REPLICAS).contains(&commits.len()))?;
+            require(header.author == terms.owner && header.is_genuine(network))?;
+            for commit in commits {
+                let seat = terms.seat_of(&commit.author).ok_or(LaneError::Invalid)?;
+                require(
+                    commit.statement.header == checked.last.hash() && commit.is_genuine(network),
+                )?;
+                checked.signed.push((seat, header.statement, commit.statement));
+            }
+        }
+        Ok(checked)
+    }
+}
+
+/// A lock certificate that the network has signed.
+#[derive(Debug, Clone)]
+pub struct GenuineLock(Certified<Locked>);
+
+impl GenuineLock {
+    /// Checks the signature, which takes over a millisecond.
+    pub fn check(network: &NetworkKey, lock: Certified<Locked>) -> Result<Self, LaneError> {
+        require(lock.is_genuine(network)).map(|()| Self(lock))
+    }
+}
+
+/// The first challenge of a batch that we have locked.
+#[derive(Debug, Clone)]
+pub struct FirstChallenge {
+    pub(super) terms: Arc<LaneTerms>,
+    pub(super) batch: LaneBatch,
+    pub(super) locked: Locked,
+}
+
+/// One node's right answer to a [`FirstChallenge`].
+#[derive(Debug, Clone)]
+pub struct Passed {
+    pub(super) lock: Certified<Locked>,
+    pub(super) seat: usize,
+}
+
+impl FirstChallenge {
+    /// Checks the openings that the batch's own lock certificate picks.
+    pub fn check(
+        &self,
+        network: &NetworkKey,
+        GenuineLock(lock): GenuineLock,
+        open: &Open,
+    ) -> Result<Passed, LaneError> {
+        let (Self { terms, batch, locked }, seat) = (self, usize::from(open.seat));
+        require(lock.statement == *locked && seat < REPLICAS)?;
+        let (node, placed) = (&terms.nodes[seat], terms.id.place(batch.batch));
+        let mask = node.pad.mask(network, &node.peer.key, terms.id.replica(seat), &placed);
+        let (tie, layout) = (Tie { mask, pad_root: node.pad_root }, layout(terms));
+        let targets = terms.first_challenge(seat, batch.batch, &lock.signature);
+        require(open.openings.len() == targets.len())?;
+        for (opening, target) in open.openings.iter().zip(targets) {
+            require(tie.verify(opening, &batch.commitments[seat], &layout, target.leaf).is_ok())?;
+        }
+        Ok(Passed { lock, seat })
+    }
+}
+
+pub(super) fn layout(terms: &LaneTerms) -> Layout {
+    Layout::new(terms.seal.segment_bytes()).expect("the ledger has checked the seal")
+}
+
+fn require(holds: bool) -> Result<(), LaneError> {
+    holds.then_some(()).ok_or(LaneError::Invalid)
+}

@@ -1,0 +1,162 @@
+//! The calls by which a batch in a lane gets its lock certificate and its receipt.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use daemon::lock;
+use protocol::calls::lanes::{Commit, LaneError, Open};
+use protocol::calls::tails::{CertifyBatch, Uncertified};
+use protocol::calls::verifier::Endorsed;
+use protocol::threshold::SignatureShare;
+use protocol::{Locked, PublicKey, Saved, SectorId};
+use serde::Serialize;
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::ration::Ration;
+use super::{Desk, LONG_POLL};
+use crate::lanes::{Commits, GenuineLock, unclosed};
+
+/// Calls for consecutive batches may overtake each other, so a gap is reported only after this long.
+const REORDERING: Duration = Duration::from_millis(200);
+const MAX_CACHED: usize = 8192;
+
+/// All three nodes ask for one lock share, and show one lock certificate.
+#[derive(Default)]
+pub(super) struct Caches {
+    shares: Cache<Option<SignatureShare>>,
+    locks: Cache<Result<GenuineLock, LaneError>>,
+}
+
+type Cache<T> = Mutex<HashMap<Vec<u8>, Arc<OnceCell<T>>>>;
+
+async fn cached<T: Clone>(
+    cache: &Cache<T>,
+    key: &impl Serialize,
+    make: impl Future<Output = T>,
+) -> T {
+    let cell = {
+        let mut cells = lock(cache);
+        if cells.len() == MAX_CACHED {
+            cells.clear();
+        }
+        cells.entry(codec::encode(key)).or_default().clone()
+    };
+    cell.get_or_init(|| make).await.clone()
+}
+
+pub(super) async fn commit(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    call: Commit,
+) -> Result<Endorsed<Locked>, LaneError> {
+    let (shared, ration, began) = (&desk.shared, desk.ration(caller), Instant::now());
+    let lane = call.0.first().ok_or(LaneError::Invalid)?.header.statement.lane;
+    let opened = || {
+        let head = shared.seated_head()?;
+        unless_pending(unclosed(&head.ledger, lane).map(|_| head.clone()))
+    };
+    let head =
+        desk.wait_in_lane(&ration, lane.sector, opened).await.ok_or(LaneError::Pending)??;
+    let commits = desk.work_in_lane(&ration, move || Commits::check(&head.ledger, &call)).await?;
+    let locked = || match shared
+        .step_in_lanes(|voter, head| voter.handle_commits(Instant::now(), &head.ledger, &commits))?
+    {
+        (Err(LaneError::Behind { .. }), _) if began.elapsed() < REORDERING => None,
+        (locked, head) => unless_pending(locked.map(|locked| (locked, head))),
+    };
+    let (statement, head) =
+        desk.wait_in_lane(&ration, lane.sector, locked).await.ok_or(LaneError::Pending)??;
+    let sign = shared.workers.lanes.run(move || head.sign(&statement));
+    let (share, ()) =
+        tokio::join!(cached(&desk.lanes.shares, &statement, sign), shared.lanes.synced());
+    Ok(Endorsed { statement, share: share.ok_or(LaneError::Abstains)? })
+}
+
+pub(super) async fn open(desk: Arc<Desk>, caller: PublicKey, call: Open) -> Result<(), LaneError> {
+    let (arrived, shared, ration) = (Instant::now(), &desk.shared, desk.ration(caller));
+    let (network, certificate) = (shared.network.genesis().key, call.lock.clone());
+    let locked = certificate.statement;
+    let challenge = || unless_pending(shared.lanes.step(|voter| voter.first_challenge(&locked)));
+    let challenge = desk
+        .wait_in_lane(&ration, locked.lane.sector, challenge)
+        .await
+        .ok_or(LaneError::Pending)??;
+    // The turn comes first, or a caller with a long queue would hold up the others at the cache.
+    let _turn = ration.working.acquire().await;
+    let check = shared.workers.lanes.run(move || GenuineLock::check(&network, certificate));
+    let genuine = cached(&desk.lanes.locks, &call.lock, check).await?;
+    let passed =
+        shared.workers.lanes.run(move || challenge.check(&network, genuine, &call)).await?;
+    let counted =
+        shared.step_in_lanes(|voter, head| voter.handle_passed(arrived, &head.ledger, &passed));
+    if counted.ok_or(LaneError::Pending)?.0? {
+        shared.lanes.vote_soon();
+    }
+    Ok(())
+}
+
+pub(super) async fn certify_batch(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    call: CertifyBatch,
+) -> Option<Result<Endorsed<Saved>, Uncertified>> {
+    let (shared, ration) = (&desk.shared, desk.ration(caller));
+    let outcome = || {
+        let head = shared.seated_head()?;
+        let outcome = match head.ledger.saved_batch(&call) {
+            Some(last_word) => shared.level_head().map(|_| last_word),
+            None => shared.lanes.step(|voter| voter.saved(&call)).map(Ok),
+        };
+        outcome.zip(Some(head))
+    };
+    let (statement, head) = match desk.wait_in_lane(&ration, call.sector, outcome).await? {
+        (Ok(saved), head) => (saved, head),
+        (Err(reason), _) => return Some(Err(reason)),
+    };
+    let sign = move || Some(Endorsed { share: head.sign(&statement)?, statement });
+    let (endorsed, ()) = tokio::join!(desk.work_in_lane(&ration, sign), shared.lanes.synced());
+    endorsed.map(Ok)
+}
+
+fn unless_pending<T>(outcome: Result<T, LaneError>) -> Option<Result<T, LaneError>> {
+    Some(outcome).filter(|it| !matches!(it, Err(LaneError::Pending)))
+}
+
+impl Desk {
+    /// The first thing that `look` finds, as the ledger and this sector's lane move on.
+    async fn wait_in_lane<T>(
+        &self,
+        ration: &Ration,
+        sector: SectorId,
+        look: impl Fn() -> Option<T>,
+    ) -> Option<T> {
+        let (mut heads, began, mut places) = (self.shared.head.subscribe(), Instant::now(), None);
+        while began.elapsed() < LONG_POLL {
+            let progress = self.shared.lanes.progress(sector);
+            if let Some(found) = look() {
+                return Some(found);
+            }
+            if places.is_none() {
+                places =
+                    Some((self.take_place(&ration.waiting)?, self.take_place(&self.prompt_calls)?));
+            }
+            tokio::select! {
+                () = progress => {}
+                _ = heads.changed() => {}
+                () = sleep(REORDERING) => {}
+            }
+        }
+        None
+    }
+
+    async fn work_in_lane<T: Send + 'static>(
+        &self,
+        ration: &Ration,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _turn = ration.working.acquire().await;
+        self.shared.workers.lanes.run(work).await
+    }
+}

@@ -1,0 +1,36 @@
+# The gateway's side of lanes
+
+**The problem.** The planner was built around two facts that [lanes](../docs/lanes.md) end. A segment took one batch at a time, so up to 24 of each class were filled at once. And a node's signature reserved nothing, so a batch could be hedged for free.
+
+## Pacing
+
+Batches now follow each other in one lane, and a second is begun only while 2 MiB are on their way to the first one's nodes. The model of the load that chose the number of segments is gone.
+In the planner's tests on virtual time, with regions 80 ms apart and an assumed 0.14 s from the last signature to the receipt, the first version had a p99 of 0.33 s at the standard rate, and took 3.1 to 3.3 disk bytes a byte at 250 uploads a minute.
+
+That version failed four ways, each found by an existing test:
+
+- It took the oldest unused lane, so four sectors grew side by side and none filled. It now takes the longest sector's.
+- It chose lanes on nodes that were holding up other batches at that moment.
+- On a slow uplink every lane looked held up, so it began new ones until the pads ran out. A third lane now needs nodes with pads to spare.
+- With one lane kept from the reserve of pads, a light tenant waited for consensus beside a heavy one. With two, the heavy tenant took them whenever another lane was being opened, and the light one was refused.
+
+## Duplicates
+
+A hedged batch may be kept twice. An entry names a batch by its hash, so a rebuild finds the file through either copy. If the catalogue knew of one only, it would forget the file when that ended, and then the tombstone.
+
+| option | why not, or why |
+|---|---|
+| Wait for the first lane to close before the second try | It puts two rounds of consensus on the path whenever a node fails |
+| Read back each batch that was kept without a receipt | It finds second copies of records, and not of batches that hold only pieces |
+| Keep a tombstone while the record's sector lasts | Those sectors are renewed for their other files, so most tombstones would be kept for ever |
+| **Note both lanes before the second is sent anything** | Chosen. It costs a retry one write, and no crash can lose the note. Which lanes kept the batch is looked up only when the file's sectors end |
+
+A rebuild notes the batches that it sees twice.
+
+## What remains
+
+- A rebuild misses a duplicate batch of pieces if it reads the two copies in different attempts. That copy could outlive its tombstone. This is an open bug, found by reading, and has no test.
+- After a crash, a batch that was kept without a receipt leaves its sector unread until it is sealed, and so every older name waits, and not only its own. Saving its bytes in a fresh lane would end that.
+- A takeover looks for pieces on the ledger, which may be a slot behind another gateway's lane.
+- Of the gateway's network tests, only `leases`, two of `s3` and one of `keeping` were run here, and passed. `endings`, `gateways`, `renewal`, `large_uploads` and the rest of those two were not. No latency has been measured on real processes.
+- The changes to the tests in `crates/archive` have had no independent check.

@@ -1,0 +1,85 @@
+# Receipts without consensus
+
+[The protocol](../docs/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md), [nodes](lanes-on-the-node.md) and [the gateway](lanes-at-the-gateway.md) have a page each.
+
+## The problem
+
+Across regions 80 ms apart, release 0.1 took 0.97 s for a small file's receipt, and 1.28 s at the p99. A batch made about 20 one-way trips, because consensus ordered it and then ordered the verdict on its first challenge.
+A sector has one owner, so nothing needs that order. Five trips are the least that allow a challenge drawn after the commitments: 0.20 s. The target is a p99 of 0.35 s.
+
+| option | one-way trips | why not |
+|---|---|---|
+| one vote for each batch | 3, without a challenge | An owner that forks leaves the tips A, A, B, B, which can hide a receipt for either. The model finds this even if the close waits for all four tips |
+| a challenge, and then one round of consensus | 10 | Twice the time, and a failed leader stalls every upload. It is the fallback if lanes prove unsound |
+| **two votes for each batch; consensus only opens and closes a segment** | 5, or 8 through the relay | chosen |
+
+Only the last was built, so the trips are counted and not measured.
+
+## Decisions
+
+| choice | why | what it costs |
+|---|---|---|
+| Trips 3 and 5 are the replies to `Commit` and `CertifyBatch` | Verifiers never dial a gateway, and the relay is the same three calls | A call waits at each verifier for each batch |
+| A lane is named by its segment, and one that closes empty ends its sector | Each place is tried once, so a refusal stays final, and nodes' files and `Saved` keep their formats. The alternative was a serial number in all three | A takeover or a handover costs an opening fee for each idle lane |
+| A lock certificate signs the heads of four hash chains | The ledger rebuilds them from about 135 bytes a batch, and checks one signature for up to 256 batches and none of the nodes' | |
+| The ledger picks the pads | A node that promised them would need another trip, and promises that expire | A node that has lost its pad must freeze the lane |
+| The ledger certifies a lane's batch only once it is sealed | A lock certificate does not show that the first challenge was passed. Certifying whatever is kept would give a receipt for a copy that failed it | Masked shares come only from verifiers' journals. See below |
+| Consensus holds back the last step of a handover until no lane is left | Closing lanes when a newcomer is named would stop uploads for as long as that newcomer stays away. While it is held, the deciding dealer's log is ignored and proposed again, so anchors keep their format | Uploads pause while lanes close and reopen |
+| A verifier announces its journal's id, naming the one that it replaces | The ledger then knows which lanes it may have forgotten, and an old announcement cannot be replayed. A replacement counts once a window | A Byzantine verifier can freeze all lanes that often |
+| A tip with a false certificate is not counted as an empty one | If an honest verifier ever sent one, counting it could close the lane without a receipt's batch | That verifier is not heard again in that lane |
+| Only the unclosed lane's own segment cannot be overdue | If an open lane excused its whole replica, a busy sector would never have to seal | |
+| Rent and fees derive from existing prices | `network.json` cannot gain a field. Rent is what the segment would cost, plus the price of scarce pads. A later batch pays a hundredth of `kib_fee` | Neither was tuned on any traffic |
+| A renewal pays for an unused lane's segment | It may have receipts already. Rejecting the renewal, as for an append in flight, would reject nearly all of them | |
+
+No rule of the design has proved wrong so far. Release 0.1's ledger has no lanes, so the migration only drops the rounds of the appends that it refuses. Its masked batches passed their challenges, and the ledger still certifies them.
+
+**Wrong guesses.** Renewing the rent moved a segment's `due` without telling its nodes, which the random histories caught. The attack's judge first reported 34 breaches in 400 seeds, all of them its own:
+it missed that one `Commit` can lock several batches, and it expected a close despite a lost journal and a liar that the ledger had stopped hearing.
+
+## How it is checked
+
+| check | what is real | what it covers |
+|---|---|---|
+| `ledger/tests/rules/lanes.rs`, and `assert_lane` after every step of the random histories | the ledger | ten ways to freeze, false tips, withheld tips, repair, the end of a term, leases, handovers, journals, hoarding, single pages |
+| `sim/tests/model_of_a_lane.rs` | nothing | every order of two levels of forks, among four verifiers |
+| `cargo xtask sim --lane` | the ledger, `Voter`, signatures and openings | an owner, three nodes and f verifiers that fork, commit to false pages, borrow certificates, ask again and lie in tips, with power cuts around each sync and a lost journal |
+| `cargo xtask sim` | those, the rounds and the gateway's planner | no honest node faulted, no refused batch kept, and recovery, under the usual storms |
+
+The simulations count shares, and then sign with the whole key. So they do not cover combining shares, some of which are bad.
+
+## What is built
+
+The ledger's rules, the verifiers' votes and journal, the nodes' side, and the gateway's planner with the direct paths and the relay. Ordered appends are deleted. A devnet saves and reads through lanes.
+**The branch is not ready to be released:** see the last section.
+
+## What has run
+
+All of it ran with the test profile on a busy machine. The two long simulations used an earlier build of this branch.
+
+| run | result |
+|---|---|
+| the model, with symmetric verifiers merged | It holds over 2.5 million states with restarts, a lost journal and a replacement, 4.0 million with deadlines, and 0.6 million with a silent liar. Each of 15 broken variants fails |
+| `sim --lane`, seeds 0 to 10,999 | None broken. Of the last 10,000, 4,636 had verifiers on two forks, 2,567 lost a journal, and 58 made a receipt after the close |
+| `sim`, seeds 1,000 to 1,599 | None broken. 138 kept a batch twice, and 134 kept one without a receipt |
+| `sim --flapping`, seeds 2,000 to 2,199 | None broken. A first try was cut off at 75 s with no result, and so were `--gang` and `--outages` |
+| the planted bugs with `Options: --lane`, but for `false-pages`, 100 seeds each | All 11 caught. They were switched on one at a time in a single build, not through `cargo xtask plant`. Three were caught by only 1 to 3 seeds (too few tips, a lost journal, a share after a tip), so their patches now ask for 1,000 |
+| on real processes: the five tests of `upgrades`, the one of `receipts`, and `a_verifier_is_replaced_and_the_network_keeps_its_key` | Passed once, before the catalogue gained its table of duplicates. So the networks and receipts of release 0.1 open |
+| the tests of `ledger`, `protocol`, `sim`, `storesim` and `xtask`, a few commits before this one | 374 of 375 passed. The other found that two planted bugs no longer applied. They were planted again, and have not been run |
+
+## What remains
+
+Each role's page lists its own gaps and failing tests too. The worst come first.
+
+1. **A rebuild may miss a duplicate.** If it reads two copies of a batch that holds only pieces in different attempts, it does not note them, which could revive a deleted file. This was found by reading.
+2. **After a gateway's crash, a batch kept without a receipt is a gap until it is sealed,** so all older names wait, and not only its own.
+3. **Nothing has been timed.** Run `tools/wan` alternately on release 0.1 and on this branch: small files, 1 and 8 MiB, a verifier, a node and a region failing, 0.1% loss, seven verifiers, the relay alone, and the first upload after an idle hour.
+4. **The whole suite has not run,** nor have the chaos runs or the independent check of the promises. Nobody who did not write the code has attacked it. Many tests assume that the ledger knows a batch when its receipt arrives.
+   `Rig::wait_until_sealed` now waits two ticks first, which has not been run. Other waits for `masked_bytes == 0`, in `tests/network`, `tools/chaos`, `tools/load`, `tools/promises` and `tools/upgrade`, can still end too soon.
+5. **Nobody else has checked the changed tests.** At the ledger, `model_of_a_batch` and the tests of refused, expired and hanging appends went with that code. Tests that expected the ledger's certificate for a masked batch now expect none.
+   The migration's tests replay blocks that the last commit with ordered appends recorded, in `crates/ledger/tests/blocks`. Two pinned hashes went with `AppendBatch` and `Masked`.
+6. **If more than f verifiers lose their journals, their lanes never close.** That contradicts nothing, but it blocks those sectors' repair, their owner's takeover and every handover. There is no way out yet.
+7. **A masked batch's shares can become unobtainable,** if fewer than 2f+1 of its signers remain, as after a handover or a lost journal. Nodes fetch its certificate within a slot or so, but a rebuild should use theirs. Recording receipts in `Advance` would close this, at one signature check for each batch.
+8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
+   The earlier planted bugs have not been run again, and the whole-network simulation has had 800 new seeds, not 10,000, and none with `--gang` or `--outages`. The fuzz targets compile, and have not been run.
+9. The class of a connection is now `TrafficClass`, but comments and variables in `net`, and some guides, still call it a lane.
+10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` have not been gone through for ordered appends.

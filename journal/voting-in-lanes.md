@@ -1,0 +1,55 @@
+# How a verifier votes in lanes
+
+**The problem.** In a [lane](../docs/lanes.md) a verifier signs twice for each batch, with no consensus to remember that for it. It must never lock two chains, and its tip must show every batch that it gave a receipt share for, whatever it has lost meanwhile.
+
+`Voter` holds those rules, and has no I/O or clock. It returns what to sign and a list of changes for the journal. The rest of the verifier keeps one rule: nothing leaves until all changes so far are synced.
+Signatures and openings are checked outside its lock, and reach it as types that only those checks can make.
+
+## The journal
+
+Only the chosen option was built.
+
+| option | against |
+|---|---|
+| A file for each lane | A sync for each lane, where a busy verifier needs one for all |
+| An append-only log of our own | Lanes close in any order, so it needs compaction, and it must tell a torn end from rot |
+| **SQLite, with one transaction for all that changed during the last** | It checks no bytes, so we keep the XOR of the rows' checksums, and check it at each start |
+
+A share is computed while its sync is under way. The three nodes ask for the same lock share and show the same lock certificate, so each is computed or checked once.
+
+## A journal that is put back
+
+A lost or damaged journal is easy: the verifier draws a new id, and the ledger excludes it from every unclosed lane. One that is put back by a moment looks sound.
+[Marks](bug-short-rollback-unnoticed.md) named only blocks, and a receipt now runs ahead of those, so the short rollback would have been back for anything shorter than a block.
+
+A mark therefore also counts the journal's writes in this run, and the journal keeps each run's count. Our first idea was one count for all runs. It fails if a verifier is rolled back, writes past the old count, and restarts before a witness calls.
+A verifier that is shown more writes than it has treats its journal as lost. If more than f do, their lanes stay unclosed: clients get errors, and nothing is contradicted.
+We first compared the writes before the block. But after a fork, when the latest folders return, witnesses show marks from runs that those journals never saw, and all would have been discarded.
+
+Nodes get a mark with each lock share, so the three nodes of a batch now hold evidence of it before its receipt exists.
+
+## Smaller choices
+
+| choice | why |
+|---|---|
+| A lock certificate is kept only once all three nodes have passed | Otherwise the owner would pay for a batch that failed its challenge. The price is that a failed last batch needs a `Freeze` |
+| A verifier skips to the ledger's chain only when it is asked for a later batch | Skipping at once would deny a slow verifier's shares to a batch that still needs them |
+| A gap is reported after 200 ms | Pipelined calls overtake each other, and each report makes a node send its batches again |
+| A closed lane stays in the journal for a minute at least | A power cut can take the ledger that a verifier answers from back by half a second, to where the lane is open |
+
+## Planted bugs
+
+`tools/sim/voter-bugs` has 14, each against one rule. Apply one, and run `cargo test -p verifier --lib lanes::`. We compiled all of them into one build behind a switch, and each failed at least one test.
+They do not cover the wait for the sync itself, which is outside `Voter`.
+
+## What went wrong
+
+- The first verifier answered none of the ledger's questions about lanes, so nothing could be saved. The unit tests do not use the router, and the first test with a real committee found it.
+- Six tests with a lying verifier showed its cheating friend passing every window. The friend dropped its first listed replica, which could now be an unused lane, and so lacked nothing.
+
+## What remains
+
+- If more than f journals are lost, or put back while no block is, their lanes never close, and the next takeover of their owners' keys waits for ever. There is no way back yet.
+- Receipt shares count against a caller's 64 KiB/s of unpaced replies, so a busy gateway's will wait for a share of the uplink. Nothing here has been timed.
+- No test cuts a real verifier's power around these syncs, and no unit test reaches the bound of 256 batches. No test on real processes has a liar withhold its tip while another verifier is cut off.
+- `tools/chaos` has not been run on lanes.
