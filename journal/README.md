@@ -30,7 +30,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md) ·
 [checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
 
-**Speed.** [A benchmark across regions](run-across-regions.md) · [lanes, set aside](lanes-set-aside.md) · [the planner held back a real day](pacing-a-real-day.md) · [what a byte costs a gateway, and why folders were slow](large-files-and-copies.md) · [refusing uploads by their expected wait](overload.md) · [quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [the seal queue](seal-queue.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
+**Speed.** [A benchmark across regions](run-across-regions.md) · [the planner held back a real day](pacing-a-real-day.md) · [what a byte costs a gateway, and why folders were slow](large-files-and-copies.md) · [refusing uploads by their expected wait](overload.md) · [quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [the seal queue](seal-queue.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md), and [of the gateways](gateway-simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
@@ -47,7 +47,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 
-What remains of these is a [stated limit](../docs/promises.md#limits-of-verdicts):
+What remains of these is a [stated limit](../docs/reference/promises.md#limits-of-verdicts):
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)

@@ -1,6 +1,6 @@
 # A real day on 150 machines
 
-**The problem.** The write path with pads had run on 48 nodes, with files of 16 KiB. The archive must carry 67 MB/s of files that average 0.8 MB. [The guide](../docs/scale.md#many-machines) has the layout and the results.
+**The problem.** The write path with pads had run on 48 nodes, with files of 16 KiB. The archive must carry 67 MB/s of files that average 0.8 MB. [The guide](../docs/reference/scale.md#many-machines) has the layout and the results.
 The nodes ran c726da7. The verifiers and gateways were restarted with 6822cc0, f3203f6 and the fix of the second section added.
 
 ## Pads in advance
@@ -27,7 +27,7 @@ While a verifier has inspections of its own waiting, those of others now get a q
 ## One catalogue, 2 ms away
 
 We first put six gateways on separate machines, with one PostgreSQL on a seventh. Together they recorded about a dozen uploads a second of the 83, and refused some. In 20 samples of the server, nearly all writers were waiting for the catalogue's one lock.
-A writer holds it for about 12 round trips for each upload, and these VMs are never less than 2 ms apart. [The guide](../docs/scale.md#five-billion-files) already asked for 0.5 ms, and we had overlooked that.
+A writer holds it for about 12 round trips for each upload, and these VMs are never less than 2 ms apart. [The guide](../docs/reference/scale.md#five-billion-files) already asked for 0.5 ms, and we had overlooked that.
 We changed the layout and not the code: each machine got a database of its own, shared by two gateways. Sending each write in one round trip would remove the limit.
 
 ## The tool was part of the load

@@ -1,6 +1,6 @@
 # Keys with limits, public buckets and the access log
 
-[The guide](../docs/access.md) says what these do. This is why.
+[The guide](../docs/guides/access.md) says what these do. This is why.
 
 **One table, by operation name.** `s3s` has a hook for each operation, which allows by default. We use only its general hook, and look the name up, so an operation that someone adds and forgets to classify
 fails for its own author. The bucket limit is checked where a name becomes a `Bucket`, which is how a copy's source is covered without a rule of its own.

@@ -30,7 +30,7 @@ The first fix has a price. If a node dies with a tail, a lab that waits for the 
 - **Fresh draws that begin 3 to 7 slots late** gain a cheater nothing. It must show every byte just before, and pass the draws afterwards.
 - **Void fresh draws** need an honest verifier to have seen the leaves. They earn nothing, and do not stop the seal's clock.
 
-[The table of cheaters](../docs/attacks.md#cheaters-on-pads-and-tails) gained four: hints of a pad, another node's pad, an altering append and slow seals. Our first hint keeper was never caught, and rightly.
+[The table of cheaters](../docs/design/attacks.md#cheaters-on-pads-and-tails) gained four: hints of a pad, another node's pad, an altering append and slow seals. Our first hint keeper was never caught, and rightly.
 Its batch had 15 pages, and the half of the pad that it kept began with those.
 
 ## Fixed since

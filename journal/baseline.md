@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is c42e7726f92090d6ab4471cf2f34459f1682b4ee, the first commit that saves, proves and reads from end to end.
-Later versions are measured against it, in [docs/performance.md](../docs/performance.md).
+Later versions are measured against it, in [docs/reference/performance.md](../docs/reference/performance.md).
 
 `cargo xtask bench`, three times, on an idle AMD EPYC with 32 virtual cores and **no AVX-512**:
 

@@ -37,4 +37,4 @@ Like every copy of the directory, theirs holds 8,192 nodes at most.
 ## Verifiers of an earlier release
 
 They do not know the new call, so a gateway of this build cannot finish its search until 2f+1 of them are upgraded. It then goes on by itself. To take their silence for an empty directory would bring the stale answers back, so it waits.
-An independent check found that the log gave only a timeout, and that the guide put standbys ahead of the verifiers and gave no order for going back. The log now says what to do, and [the guide](../docs/deploy.md#upgrades) keeps every gateway no newer than the verifiers.
+An independent check found that the log gave only a timeout, and that the guide put standbys ahead of the verifiers and gave no order for going back. The log now says what to do, and [the guide](../docs/operations/deploy.md#upgrades) keeps every gateway no newer than the verifiers.

@@ -37,4 +37,4 @@ Voters could also withhold their votes from a leader that has proposed too many 
 and a ration set too low would do the same to honest leaders in a burst. A liar can cause such timeouts anyway, by proposing late. So only taking its turns away removes the delay, and that is what replacing it does.
 
 Decrypting and hashing what a member sends is not rationed either, since the links are a library's, which counts only messages. That work is in proportion to the bytes sent, so it is a flood of packets,
-which [no promise covers](../docs/protocol.md#what-is-not-proved) and the operator's network must stop. We have not measured the rate that it takes.
+which [no promise covers](../docs/design/protocol.md#what-is-not-proved) and the operator's network must stop. We have not measured the rate that it takes.

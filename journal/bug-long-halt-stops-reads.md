@@ -26,7 +26,7 @@ One of the three promises must go, and we keep the last two: G stops before T. T
 
 **What is still open.** The argument covers a halt that outlasts the leeway. It does not cover gateways that share a catalogue and all restart during a halt, nor reads that stop after 3 s because a standby was waiting. Those are known issues.
 
-**What to do.** `lanternvault get` with a receipt still reads from the nodes, and the gateway's operator can turn on [read-only mode](../docs/emergency.md#through-a-gateway).
+**What to do.** `lanternvault get` with a receipt still reads from the nodes, and the gateway's operator can turn on [read-only mode](../docs/guides/emergency.md#through-a-gateway).
 
 **The tests.** `leases::reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends` is run 1, and asserts what holds.
 `a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering` is run 3.

@@ -4,7 +4,7 @@
 
 **How it showed.** Two verifiers of four were restarted under a changed rule, and both were answering. A transfer was then reported as done, although no state after it could be confirmed.
 
-**The cause.** A verifier [answers without confirmation](../docs/verifier.md#when-a-verifier-computes-another-ledger) while 2f+1 have last announced its own build. One that had caught up could begin to serve in the same step, and announced nothing until its next block or a peer's next state.
+**The cause.** A verifier [answers without confirmation](../docs/operations/verifier.md#when-a-verifier-computes-another-ledger) while 2f+1 have last announced its own build. One that had caught up could begin to serve in the same step, and announced nothing until its next block or a peer's next state.
 Its peers meanwhile counted it for the build that it had run before. With timers added, 30 of 72 such restarts went that way, and the silence lasted for up to 670 ms. That this caused the one failure is inferred, since the logs do not show announcements.
 
 **The fix.** It announces its state and build before it answers.

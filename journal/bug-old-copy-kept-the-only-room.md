@@ -25,7 +25,7 @@ On the node, `a_repair_takes_over_the_room_and_the_term_of_a_copy_in_the_trash` 
 On real processes, a replaced node that returned with one slot free left a sector of 24 segments at two replicas before the fix, and rebuilt it in 10 s after.
 `a_copy_that_may_be_the_last_or_is_still_wanted_makes_no_way_for_a_repair` and `a_node_that_would_have_no_room_even_without_its_copy_is_dealt_no_repair` show its limits.
 
-**The cost.** It is in version 9 of the rules, which [a running network gets only when it is restored from a backup](../docs/deploy.md#upgrades).
+**The cost.** It is in version 9 of the rules, which [a running network gets only when it is restored from a backup](../docs/operations/deploy.md#upgrades).
 A node with few free slots seals narrow batches, which cost up to seven times more for each segment, and decodes each segment once more. Readers are told of a released copy for longer.
 
 ## The first fix hid the last copy

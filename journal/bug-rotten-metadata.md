@@ -18,7 +18,7 @@ The table was also the only place with a sector's list of data roots, and a repa
 
 ## The fix
 
-The node corrects what it can, and quarantines the rest. [The guide](../docs/node.md#damaged-metadata) has each kind of file.
+The node corrects what it can, and quarantines the rest. [The guide](../docs/operations/node.md#damaged-metadata) has each kind of file.
 
 - A cryptographic checksum also corrects one bit: flip each in turn until it matches. That needs no new format, so it helps disks that earlier builds wrote.
 - The table and the notes on terms each have a mirror. The table's is written last and erased first. A record that only the mirror has is held against the slot's data before it is believed.

@@ -7,7 +7,7 @@ With a lost catalogue, that advice would have given up every file since the back
 
 **The cause.** The call with which a gateway searches a node is now `node/forgotten/3`, since a node also says whether [a verifier has fetched each batch](bug-restore-and-lost-catalogue.md). Neither release knows the other's call, and the guide did not say so.
 
-**The fix** is to the procedure: [the guide](../docs/deploy.md#upgrades) now has the upgrade finished before the gateways start. No code changed, so there is no test.
+**The fix** is to the procedure: [the guide](../docs/operations/deploy.md#upgrades) now has the upgrade finished before the gateways start. No code changed, so there is no test.
 We chose not to have nodes answer the old call too. The old gateway's search can bring back refused writes and miss saved ones, and an error is better than that.
 
 **The cost.** A restore in the middle of this upgrade gives 503s until the upgrade is over.

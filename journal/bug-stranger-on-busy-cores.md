@@ -12,7 +12,7 @@ of which about 23 went to the stranger's calls, and their threads waited for a c
 at a price that rises with the square of the wait, up to 32 times. So its share shrinks from half of the threads to a sixty-fourth of a core for each thread, and no further. Nothing is refused or closed.
 
 An address pays the ordinary price for ten minutes after a known key has called from it, so a crowd of nodes or gateways behind one address is treated as before, handshakes included.
-A verifier knows the keys that have [rations of their own](../docs/verifier.md). A node knows the other nodes, and the owners that have announced batches to it since it started.
+A verifier knows the keys that have [rations of their own](../docs/operations/verifier.md). A node knows the other nodes, and the owners that have announced batches to it since it started.
 Closing connections that take no replies would have stopped only this script, and not a stranger that reads its replies.
 
 **The tests.** In `net`, `a_stranger_gives_way_while_the_machine_is_short_of_cores` and `nobody_gives_way_behind_the_address_of_a_known_key` each share one core with five busy threads.

@@ -1,7 +1,7 @@
 # Checking the limits of verdicts
 
 Ten tests were expected to fail, each with [an argument](limits-of-verdicts.md) that no rule could pass it. This is an independent check of those arguments, by a model that wrote none of the code. It is not an outside audit.
-For each, the check looked for evidence that tells the two runs apart and that a cheater cannot forge. It ran the real rounds and the real ledger on virtual time. [The promises](../docs/promises.md#limits-of-verdicts) state what stands.
+For each, the check looked for evidence that tells the two runs apart and that a cheater cannot forge. It ran the real rounds and the real ledger on virtual time. [The promises](../docs/reference/promises.md#limits-of-verdicts) state what stands.
 
 | argument | verdict |
 |---|---|

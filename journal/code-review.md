@@ -39,7 +39,7 @@ Two more came within half an hour, in the same way: through the verifier's parce
 | a process's peak memory, and its CPU time | 3, 2 | in `rig` |
 
 **The three ways through.** An upload, a slot and a repair each cross three processes, so none can be one function. Each step now is, and
-[the architecture](../docs/architecture.md) links to it. Three doubled back, and their side roads were moved out: spilling a long entry from `Archive::save`,
+[the architecture](../docs/design/architecture.md) links to it. Three doubled back, and their side roads were moved out: spilling a long entry from `Archive::save`,
 racing for the terms from `Node::append`, and retrying from `Node::rebuild`. The node's `serve.rs` also started the node, proved and held its errors; those are files of their own.
 
 **For tests only.** The gateway exported `run_sql`, which runs any statement on the catalogue. It is now behind the `laboratory` feature, which the binary does not ask for.

@@ -8,7 +8,7 @@ So we make a copyset from a trio that the beacon has drawn by the old rules, by 
 
 ## The options
 
-All are at full size after two years, with sectors of 201 MB. [The guide](../docs/durability.md) has the method and the assumptions. Where a cell has two chances, the first is with no bursts and the second with all three kinds.
+All are at full size after two years, with sectors of 201 MB. [The guide](../docs/design/durability.md) has the method and the assumptions. Where a cell has two chances, the first is with no bursts and the second with all three kinds.
 
 | | trios | of 1 TB | a file in a year | a hole in 1 TB | anything |
 |---|---|---|---|---|---|

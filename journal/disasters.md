@@ -55,7 +55,7 @@ Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the third column
 | `7_nothing_in_term_is_deleted`, `7_held_can_be_read` | `ledger-restored` | not run: there were no backups | passes |
 | `3_outage_costs_no_collateral`, `6_sound_files_pass_audit` | | passed. They guard against fixes that go too far | passes |
 
-**One check failed after the fixes.** On the `small` profile a proof [stayed fresh](../docs/health.md#when-a-proof-is-fresh) for 17.5 s, and the checker allows 15 s. With the verifiers cut off, `audit` and `status` said that all was well until 17.0 s.
+**One check failed after the fixes.** On the `small` profile a proof [stayed fresh](../docs/reference/health.md#when-a-proof-is-fresh) for 17.5 s, and the checker allows 15 s. With the verifiers cut off, `audit` and `status` said that all was well until 17.0 s.
 The checker's limit comes from promise 3, so we left it and changed the rule: a proof now goes stale after two windows and the grace period at the latest. That changes nothing on `rig` or `production`.
 
 ## Wrong guesses

@@ -99,7 +99,7 @@ While all nodes were off the gateway turned to demands for 1,222 reads. It canno
 
 ## What holds the newer promises
 
-[docs/promises.md](../docs/promises.md) has the older ones. Names are of checkers, or of files of tests.
+[docs/reference/promises.md](../docs/reference/promises.md) has the older ones. Names are of checkers, or of files of tests.
 
 | promised | under load and faults | otherwise |
 |---|---|---|

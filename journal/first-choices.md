@@ -31,7 +31,7 @@ Every byte that is read is checked against a certified data root before it is de
 ## One encoding (693b463)
 
 Sockets, disks and signatures all use `postcard`, and bytes left over are an error. A second encoding for calls, as protobuf would be, means that what is signed is not what is sent.
-The price is that it does not describe itself: a new field is a new version of the call, and [an upgrade](../docs/deploy.md#upgrades) cannot yet change the ledger's records.
+The price is that it does not describe itself: a new field is a new version of the call, and [an upgrade](../docs/operations/deploy.md#upgrades) cannot yet change the ledger's records.
 
 ## commonware for consensus and the network key (5bcb00c)
 

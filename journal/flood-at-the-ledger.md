@@ -1,7 +1,7 @@
 # The flood at the ledger
 
 **The problem.** Four million repairs in a day had only been arithmetic. We ran them through the real rules on virtual time, and their counts through real verifiers.
-[The results](../docs/scale.md#the-flood-at-the-ledger) are of the design as it now is. Four things had to change.
+[The results](../docs/reference/scale.md#the-flood-at-the-ledger) are of the design as it now is. Four things had to change.
 
 ## A round for each repair stalled real verifiers
 

@@ -45,4 +45,4 @@ We had pictured a standing queue. A short buffer drops packets instead, and a fe
 - A verifier that has lately been held up reads every slot, which fills its link further. So a link must still be sized for all the proofs. Jitter of about 65 ms on every path is enough on `production`.
   In the simulation, whose pulses jitter by up to 50 ms against shorter deadlines, the seeds that have a witness fell from 98% to 42%.
 - Whoever can flood f+1 verifiers' links used to fault honest nodes, and now voids slots.
-- The storm of 3,000 nodes [passed with it](../docs/scale.md#the-storm-at-the-verifiers), but no link filled there.
+- The storm of 3,000 nodes [passed with it](../docs/reference/scale.md#the-storm-at-the-verifiers), but no link filled there.

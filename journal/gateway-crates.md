@@ -2,7 +2,7 @@
 
 **The problem.** The gateway was one crate of 25,000 lines. Its `Store` had 32 fields and 172 methods in 21 files, any of which could touch any field. Only the start-up code could make one, so leases, rebuilds and renewals could be tested only through whole processes.
 
-**The decision.** Six crates lie under `gateway`, which now only reads the configuration and starts them. [The architecture](../docs/architecture.md#the-gateway) lists them, and the seven parts of the store.
+**The decision.** Six crates lie under `gateway`, which now only reads the configuration and starts them. [The architecture](../docs/design/architecture.md#the-gateway) lists them, and the seven parts of the store.
 
 The parts follow from who calls whom. Giving each method to the part whose state it used left these in the wrong place: taking the key, which needs the lease and then a rebuild, went to `Recovery`; the jobs that save tags and settings again went to `Retention`; and asking the ledger what has ended, which both reads and renewals do, became `Expiry`. With those moves each part calls only the ones below it, and the constructors enforce that.
 

@@ -1,6 +1,6 @@
 # The gateway's side of lanes
 
-**The problem.** The planner was built around two facts that [lanes](../docs/lanes.md) end. A segment took one batch at a time, so up to 24 of each class were filled at once. And a node's signature reserved nothing, so a batch could be hedged for free.
+**The problem.** The planner was built around two facts that [lanes](../docs/design/lanes.md) end. A segment took one batch at a time, so up to 24 of each class were filled at once. And a node's signature reserved nothing, so a batch could be hedged for free.
 
 ## Pacing
 

@@ -1,7 +1,7 @@
 # Lanes on the node
 
 **The problem.** With ordered appends, a node picked a pad and signed before the ledger knew anything. So it needed promises of pads, signatures that expire, quotas for batches that were never appended, and a ration for the questions that strangers could make it ask.
-In a [lane](../docs/lanes.md) the ledger has lent the pad and taken the price first, so all four went. These choices were made by argument, and none was timed.
+In a [lane](../docs/design/lanes.md) the ledger has lent the pad and taken the price first, so all four went. These choices were made by argument, and none was timed.
 
 | choice | options | why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Receipts without consensus
 
-[The protocol](../docs/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md), [nodes](lanes-on-the-node.md) and [the gateway](lanes-at-the-gateway.md) have a page each.
+[The protocol](../docs/design/lanes.md) says what each role does. This page has the decisions at the ledger, and the state of the work. [Verifiers](voting-in-lanes.md), [nodes](lanes-on-the-node.md) and [the gateway](lanes-at-the-gateway.md) have a page each.
 
 ## The problem
 
@@ -82,4 +82,4 @@ Each role's page lists its own gaps and failing tests too. The worst come first.
 8. The simulations have no handover, which only the model, one test of the ledger and the one run above cover. `Blocks::hold_handover` has no test in `consensus`. In the gateways' simulation every masked batch gets a receipt.
    The earlier planted bugs have not been run again, and the whole-network simulation has had 800 new seeds, not 10,000, and none with `--gang` or `--outages`. The fuzz targets compile, and have not been run.
 9. The class of a connection is now `TrafficClass`, but comments and variables in `net`, and some guides, still call it a lane.
-10. The README, the changelog, `docs/promises.md`, `docs/promise-list.md` and `docs/performance.md` have not been gone through for ordered appends.
+10. The README, the changelog, `docs/reference/promises.md`, `docs/reference/promise-list.md` and `docs/reference/performance.md` have not been gone through for ordered appends.

@@ -40,5 +40,5 @@ Closing them means charging a silent node before it is due, which would charge h
 ## A node that is always just late has no verdict while verifiers stall
 
 A right proof that is late by no more than the verifiers' own stalls may have been on time. Passing it would give a cheater that much longer to seal, and failing it would blame an honest node for the verifiers' trouble.
-So the ledger draws that part again, and [delays the node's verdict and pay](../docs/protocol.md#rounds) until an answer is clear. While the stalls last, that can be longer than a window and the grace.
+So the ledger draws that part again, and [delays the node's verdict and pay](../docs/design/protocol.md#rounds) until an answer is clear. While the stalls last, that can be longer than a window and the grace.
 The test is `a_node_that_is_always_just_late_has_no_verdict_or_pay_until_it_answers_clearly`.

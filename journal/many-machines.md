@@ -92,7 +92,7 @@ Two earlier builds were run for two minutes, which is too short beside a receipt
 | 150 | 0 | under 5: stopped | under 10% | | |
 | 150 | 8 | 47.7 | 80% | 45.4 | **64%** |
 
-The bottleneck at 150 was the verifiers' decoding, and [decoders](../docs/verifier.md#decoders) removed it: verifiers and decoders were then at most 63% busy, and nodes about 88%.
+The bottleneck at 150 was the verifiers' decoding, and [decoders](../docs/operations/verifier.md#decoders) removed it: verifiers and decoders were then at most 63% busy, and nodes about 88%.
 
 ### The flood, for real
 
@@ -103,7 +103,7 @@ After that filling, 5,000 uploads and 20,000 reads a minute go through one gatew
 | lost | 4,021 MB in 239 replicas | 4,303 MB in 233 |
 | first repair, and last, after the outage | 27 s, **104 s** | 36 s, **113 s** |
 | the stated time, if survivors had nothing else to do; with the 77% that was idle | 112 s; 122 s | 114 s; 125 s |
-| from the first repair to the last; the [model](../docs/scale.md#the-flood-at-the-ledger)'s prediction | 77 s; 28 s | 78 s; 48 s |
+| from the first repair to the last; the [model](../docs/reference/scale.md#the-flood-at-the-ledger)'s prediction | 77 s; 28 s | 78 s; 48 s |
 | p99 receipt: undisturbed, since the outage, in the repair | 7.5, 10.0, 7.2 s | 8.7, 14.6, 9.0 s |
 | p99 cold read, likewise | 1.7, 0.34, 0.35 s | 0.65, 0.44, 0.45 s |
 | uploads refused or failed; reads wrong or failed | 0 of 13,527; 0 of 53,829 | 0 of 22,635; 0 of 91,091 |

@@ -37,7 +37,7 @@ They now always wait for 2f+1 attestations, which adds one message delay between
 
 ## Witnesses
 
-Verifiers that are all rolled back agree with each other, so only someone else can tell them. Nodes and gateways hold [marks](../docs/protocol.md#witnesses). In this first design, [since replaced](bug-short-rollback-unnoticed.md), a mark was the network's signature on a recent block.
+Verifiers that are all rolled back agree with each other, so only someone else can tell them. Nodes and gateways hold [marks](../docs/design/protocol.md#witnesses). In this first design, [since replaced](bug-short-rollback-unnoticed.md), a mark was the network's signature on a recent block.
 
 | choice | why |
 |---|---|

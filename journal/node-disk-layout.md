@@ -31,7 +31,7 @@ of 480,000 segments starts in 0.7 s with 73 reads, and the process peaks at 44 M
 The price is that an operator cannot see replicas with `ls`. Shrunk, that store has as many files as
 a real one but far fewer extents, so a real 4 TB disk will warm up more slowly than this.
 
-A whole window on a slow disk is in [scale.md](../docs/scale.md#the-storm-at-a-disk).
+A whole window on a slow disk is in [scale.md](../docs/reference/scale.md#the-storm-at-a-disk).
 
 ## The index
 

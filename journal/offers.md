@@ -15,7 +15,7 @@ The list had to be bounded, so rules chose which of eight such *leftovers* to fo
 ## The decision
 
 The node knows what it has, and verifiers can check it. So the ledger records nothing of a failed repair. Any unlisted copy of a degraded sector is on standby: it is not released, and its node offers its segments.
-Verifiers read them all, and the ledger lists what passed. A repair with no place goes to a node whose listed segments take the room. [The rules](../docs/protocol.md#repair) have the details.
+Verifiers read them all, and the ledger lists what passed. A repair with no place goes to a node whose listed segments take the room. [The rules](../docs/design/protocol.md#repair) have the details.
 
 All four tests now pass. Their nodes had to learn to offer, as real ones do. Two of the three kinds of copy, and the rules that ranked and demoted them, are gone.
 

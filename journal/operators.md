@@ -43,7 +43,7 @@ That one mattered most: the ledger takes one replacement at a time, and one that
 
 ## Following the guide
 
-[The guide](../docs/deploy.md) was followed once on 11 VMs: 4 verifiers and 4 nodes of 2 cores, and a gateway, a treasury with a lab, and a spare of 1. It differed in these ways: the profile was `rig`,
+[The guide](../docs/operations/deploy.md) was followed once on 11 VMs: 4 verifiers and 4 nodes of 2 cores, and a gateway, a treasury with a lab, and a spare of 1. It differed in these ways: the profile was `rig`,
 the binaries were `cargo build`'s optimised development ones, the authority for TLS was our own, and Prometheus was started by hand, on the gateway alone. **The VMs did not boot with systemd**, so it ran as the first process of a
 namespace, with its journal and nothing else. The units ran under it unchanged, and it restarted a verifier that was killed. The order at boot, the decoder's unit and going back to an old binary were not tried.
 

@@ -12,7 +12,7 @@ slots for a day cost 44%, though nothing had been lost. Repair cannot wait to le
 | open a full decode at once, for when the node is back | a node that returns with an empty disk would fill the verifiers' backlog with cases that each take three windows to fail |
 | **the node offers what it has, and verifiers decode all of it, once** | it sends every byte twice |
 
-The last reuses the backlog and the retired copies, and adds no kind of proof. [The rules](../docs/protocol.md#outages-and-maintenance) have two numbers.
+The last reuses the backlog and the retired copies, and adds no kind of proof. [The rules](../docs/design/protocol.md#outages-and-maintenance) have two numbers.
 
 - **The fee is one day's pay,** 48 of the 3,000 credits on a segment. A replica is unpaid until it is replaced, which takes a day at most, so the two together stay within two days' pay.
 - **The time is a fixed two weeks.** We first meant to extend one week for as long as the node was being checked. A node that answers one slot in each window could have stretched that to the end of the term.
@@ -55,7 +55,7 @@ And a node that really loses a replica in the last two weeks of its term pays on
 
 ## Durability
 
-These figures are arithmetic, and [a simulation](../docs/durability.md) has since replaced them. Take 20 million sectors, nodes that die independently at λ = 5% a year, and T = 2.5 hours from a death to its repair.
+These figures are arithmetic, and [a simulation](../docs/design/durability.md) has since replaced them. Take 20 million sectors, nodes that die independently at λ = 5% a year, and T = 2.5 hours from a death to its repair.
 
 | | sectors lost in a year |
 |---|---|

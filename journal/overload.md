@@ -2,7 +2,7 @@
 
 **The problem.** A tenant's queue of uploads was bounded in bytes, at 272 MiB or more. On a network that seals under 1 MB/s that is minutes of work, so uploads waited past their clients' 60 s, and were then saved for nobody.
 
-**The choice.** The gateway measures what the network saved in the last 10 s, and refuses an upload that would wait for over 20 s at that rate. [The manual](../docs/s3.md#overload) has the whole rule. These were argued, and not built:
+**The choice.** The gateway measures what the network saved in the last 10 s, and refuses an upload that would wait for over 20 s at that rate. [The manual](../docs/operations/s3.md#overload) has the whole rule. These were argued, and not built:
 
 | option | why not |
 |---|---|

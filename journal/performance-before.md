@@ -1,12 +1,12 @@
 # Performance before quick receipts
 
-These figures are of the write path in which a receipt waited for the seal, and which [has been removed](quick-receipts.md). [The guide](../docs/performance.md) has today's.
+These figures are of the write path in which a receipt waited for the seal, and which [has been removed](quick-receipts.md). [The guide](../docs/reference/performance.md) has today's.
 
 Each figure is from `cargo xtask bench OPTIONS`, on 32 virtual cores that ran nothing else, at d4bc8a3 unless it is marked † (de9a4f8, before the last changes to reads and bulk).
 A **seal** is one lone seal, as `calibrate` timed it just before the run. The hosts have other guests: on the Zen 5 that time moved between 2.6 and 3.9 s within an hour,
 which is the largest error here. No run had a wrong byte, a lost file or an honest fault, and none had a refusal unless it was offered more than it could seal.
 
-[Beside other systems](../docs/peers.md) has Filecoin's seal, an S3 store without proofs, and plots of latency against load.
+[Beside other systems](../docs/reference/peers.md) has Filecoin's seal, an S3 store without proofs, and plots of latency against load.
 
 ## The standard run
 
@@ -101,7 +101,7 @@ Before and after [the linger went by the cores](linger.md#on-few-cores), alterna
 | 5,000 | 15.5, 19.2 | **12.0, 19.8** | 0.52, 0.79 | 0.20, 0.58 | 86, 98 | 90, 99 | 3.3, 3.2 | 3.3, 3.3 |
 
 A quarter of the standard run now fits a quarter of the machine, at 2.0 and 2.4 seals. **From half of it the targets are still missed,** and at the whole there is no clear gain: lone seals would want 14 cores, so files wait for lanes.
-These runs of the old build were worse than [its earlier ones](../docs/peers.md), which gave 7 to 25 s. None had a refusal, a wrong byte or a fault.
+These runs of the old build were worse than [its earlier ones](../docs/reference/peers.md), which gave 7 to 25 s. None had a refusal, a wrong byte or a fault.
 
 **On 32 cores it is not settled.** One standard run of the new build had a p99 of **46.6 s**, and the old build's next had 4.7 s. The first began while some 1,500 threads of other work were still alive, so we do not trust it, and the machine was not free again.
 The same 24 nodes over four VMs of 8 cores, with the same `shared_cores` and `seal_threads`, then gave the new build **4.7 s**, and 50 ms for a cold read (`cargo xtask fleet net --seconds 70`).

@@ -1,7 +1,7 @@
 # Power loss, on 15 VMs
 
 Killing a process leaves its writes in the page cache, so no test on one machine shows that a sync is there. An independent check founded
-a `rig` network by [the documented steps](../docs/deploy.md): 4 verifiers of 2 cores, and 9 nodes,
+a `rig` network by [the documented steps](../docs/operations/deploy.md): 4 verifiers of 2 cores, and 9 nodes,
 a gateway and a client of 4. A cut killed a VM's programs and dropped all that they had not synced; keys and secrets were on that disk too.
 It does not tear a 4 KiB block, and any sync saves all creates and renames, so **a missing sync of a folder would not show.**
 

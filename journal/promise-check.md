@@ -1,6 +1,6 @@
 # The check of the promises
 
-These are independent runs of [the check](../docs/check.md), by someone who wrote none of the fixes. They are no outside audit. [The list](../docs/promise-list.md) has the result for each promise.
+These are independent runs of [the check](../docs/reference/check.md), by someone who wrote none of the fixes. They are no outside audit. [The list](../docs/reference/promise-list.md) has the result for each promise.
 
 - **At ae98fd4 the whole set held:** all 50 runs that it then had, with `--seed 73887300`, in 69 minutes on 12 cores. All 23 wrong answers that were planted in a history were caught.
 - **At 1b61b14, 27 of the set's 54 runs were made, and held,** with `--seed 63643900`. They were chosen for the changes in between: to leases, roll calls, restores, data roots and the gateway's memory. There was no time for the rest.
@@ -178,7 +178,7 @@ These check promises that the set had not reached. Verifiers, gateways and hones
 
 The first drafts of three failed, and each was changed and run again with its seed. Nobody else has reviewed those changes.
 
-- **`liars`** wanted a node that proves but does not serve to fail the first whole window, and 6 of 16 such verdicts were passes. Verifiers read from a node once a window, and then allow it time, so [the fault can fall in a later window](../docs/protocol.md#rounds).
+- **`liars`** wanted a node that proves but does not serve to fail the first whole window, and 6 of 16 such verdicts were passes. Verifiers read from a node once a window, and then allow it time, so [the fault can fall in a later window](../docs/design/protocol.md#rounds).
   P45 states no time. The scenario now wants the mark within a window and 40 s, and no pass after that. With windows of 10 s the marks took 11 to 26 s.
 - **`impostor`** wanted `renew` to fail when the gateway dropped the copy, but the file had only just been saved, and its receipt still had a whole term. It now lets the term run down first.
 - **`forgers`** read the wrong metric to see that two cheats had been tried. It now reads the verifiers' logs.

@@ -1,7 +1,7 @@
 # The storm at the verifiers
 
 **The problem.** The challenge path had only ever run with a few dozen nodes. `cargo xtask storm` puts unmodified verifiers under 3,000 nodes of 20,000
-replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the first three, which had the earlier write path, and then of [that one](#with-tails-and-83-appends-a-second).
+replicas each. [The figures](../docs/reference/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the first three, which had the earlier write path, and then of [that one](#with-tails-and-83-appends-a-second).
 
 ## How the tool is made
 

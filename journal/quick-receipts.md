@@ -22,7 +22,7 @@ We built the second beside the first, and removed the first once the tests passe
 The new reads also have [a small cache](seal-ration.md#the-decode-cache). An earlier comparison, against a2fa341, went the other way: the new design was refused a quarter of its uploads, for [reasons that took a change to the ration](seal-ration.md).
 
 On 48 VMs in four regions 80 ms apart, `production` had a p99 of **1.02 s** at 1b57e21, over 144,885 uploads. Two shorter runs at 0c17765 had given 1.39 and 1.29 s. The old design gave 43 to 50 s at 77e804c, with a quicker seal, and we did not run it there again.
-[The guide](../docs/performance.md) has the stages and the other runs. Those with faults or a second tenant on that network are of 40b1644, and those on one VM of 1b57e21. The stock clients were timed at 2e73529.
+[The guide](../docs/reference/performance.md) has the stages and the other runs. Those with faults or a second tenant on that network are of 40b1644, and those on one VM of 1b57e21. The stock clients were timed at 2e73529.
 
 ## What a lab gains and gives up
 
@@ -31,7 +31,7 @@ On 48 VMs in four regions 80 ms apart, `production` had a p99 of **1.02 s** at 1
 - A lab that waits for the sealed receipt waits longer than it used to, because the seal is slower and starts after the masked save.
 - A burst that the nodes cannot seal in time is refused, where it used to queue for a while.
 
-An operator gives up room for its pads, and has a new way to be faulted, which is a late seal. [The promises](../docs/promises.md#what-a-quick-receipt-gains-and-gives-up) say all this exactly.
+An operator gives up room for its pads, and has a new way to be faulted, which is a late seal. [The promises](../docs/reference/promises.md#what-a-quick-receipt-gains-and-gives-up) say all this exactly.
 
 ## Why 0.6 s was not reached
 

@@ -42,7 +42,7 @@ so there are 256, a skip halves a streak, and nothing is fetched before the thir
 ## Measured
 
 One run each, on four cores of a machine whose load was over 100, so the figures are rough. Three `production` nodes were 80 ms from the gateway, through a delay line with an MTU of 60,000, in a network namespace with
-[larger TCP buffers](../docs/deploy.md#1-every-machine). The builds are 07a2b34 and its successor with the changes of 2f31701. All but the last row are from `fleet --read-set`, after a restart.
+[larger TCP buffers](../docs/operations/deploy.md#1-every-machine). The builds are 07a2b34 and its successor with the changes of 2f31701. All but the last row are from `fleet --read-set`, after a restart.
 
 | | before | after |
 |---|---|---|
@@ -55,7 +55,7 @@ One run each, on four cores of a machine whose load was over 100, so the figures
 | the slowest of 8 cold reads, with a busy loop at a seal's priority on every core | 9.1 s | 0.65 s |
 
 Of 200 files the p99 is the third slowest, and a scan's first three files are never prefetched, so a short scan misses the target. The stream was no quicker: its eight decodes and the delay line shared those four cores.
-[The guide](../docs/performance.md) has the figures from separate machines.
+[The guide](../docs/reference/performance.md) has the figures from separate machines.
 
 **A surprise.** With the kernel's default receive buffer, the last 0.75 MB of a read on a new connection took 0.58 s with nothing to decode. We suspected [the node's window](uplink.md), but `ss` showed the sender held back by the receiver's window
 for 59% of its time, and that window still at 100 kB after 2.4 MB. With a default of 4 MiB the same bytes took 0.03 to 0.10 s. The default buffer holds only two packets at that MTU, and we have not tried an MTU of 1,500.

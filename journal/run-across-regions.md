@@ -37,5 +37,5 @@ Our time limit stopped the first run of b1aef5fb before it had read its real day
 **Small files had a worse p99 on the new build in all three pairs,** and we have not found why. In both builds the nodes spent about 1,000 CPU seconds during that load, and sent the verifiers over 23 GB, so it mostly timed the making of pads.
 Nodes now make their pads sooner, which is the first thing to try without. We had wrongly expected a network that is open to be ready for timing.
 
-On an idle machine with AVX-512, one run of the new build gave [the figures in the manual](../docs/performance.md#across-regions). Its small files had a p99 of 1.54 s in their first half minute, and 0.96 s in the second.
+On an idle machine with AVX-512, one run of the new build gave [the figures in the manual](../docs/reference/performance.md#across-regions). Its small files had a p99 of 1.54 s in their first half minute, and 0.96 s in the second.
 One run of b1aef5fb there, stopped before its files were read back, had a p50 of 0.98 s, a p99 of 1.27 s, and a p99 read of 0.26 s.

@@ -1,7 +1,7 @@
 # What can an attacker do with s labels of any kind?
 
 **Problem.** We have no proof of the margin, only attacks, so a timid simulator would be worse than
-none. `docs/attacks.md` lists the methods. This is how we came to them.
+none. `docs/design/attacks.md` lists the methods. This is how we came to them.
 
 **Why keeping labels is enough to model.** These are arguments, not proofs.
 

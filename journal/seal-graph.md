@@ -5,7 +5,7 @@ sealing and decoding. The first graph had distances 1, 2, one uniform, and nine 
 expected attacks to skip 3 to 4 rounds of it. They skipped 5.0 on `rig` and 6.0 on `production`.
 
 All figures are rounds skipped by an attacker who keeps all but one label, on 1 MiB unless marked,
-with 20 to 28 rounds. They come from the searches of `cargo xtask attack` (`docs/attacks.md`), given
+with 20 to 28 rounds. They come from the searches of `cargo xtask attack` (`docs/design/attacks.md`), given
 other tables through `attack::Graph::new`. The first graph is in commit 24e0b16; the other tables
 were not kept. Every graph has twelve parents, among them 1 and 2.
 

@@ -102,7 +102,7 @@ time goes on fetching parents; spreading those prefetches through the roots gain
 ## How we know they agree
 
 The tests hold every kernel to the plain one, and every root to `k256`. Of 22 faults planted by hand they caught 21, and the other turned out to be a redundant check, now
-removed. A throw-away Python program written from `docs/seal.md` gave the pinned bytes. The tests also pass on emulated aarch64, and emulated x86-64 processors from the
+removed. A throw-away Python program written from `docs/design/seal.md` gave the pinned bytes. The tests also pass on emulated aarch64, and emulated x86-64 processors from the
 oldest to Broadwell pick a kernel that they can run.
 
 The second pass planted nine more faults, with the same outcome: eight caught, and one redundant check removed. Since lanes that were always wrong would only be slow, two tests

@@ -24,7 +24,7 @@ So no ration that admits one segment can prevent this. The node can only keep ou
 
 ## The design
 
-Running seals measure the pace. One forecast lays all that has a deadline on the threads, earliest first, and gives the least slack. [The guide](../docs/node.md#pads-and-tails) lists what depends on it. Nothing is latched.
+Running seals measure the pace. One forecast lays all that has a deadline on the threads, earliest first, and gives the least slack. [The guide](../docs/operations/node.md#pads-and-tails) lists what depends on it. Nothing is latched.
 The policy has no clock, and `seal_queue/queue/tests/simulation.rs` runs it on virtual time with four processors, up to four shares of cores and 20 seeds, under bursts, slowdowns, restarts and floods of repairs.
 
 ## What each part gains

@@ -16,7 +16,7 @@ The dialects differ in seven words of the schema and in `?1` against `$1`. Postg
 Its primary keys include the columns that a listing needs, which costs about 40 bytes a name: without them a page of a thousand names would visit two thousand places in the heap.
 
 Writers take one lock, as SQLite's do, and commit up to 256 writes together. So every transaction is serial, and there is nothing to reason about. Locks for each tenant
-would let writes scale, but groups that span tenants would deadlock. We did not build that, since [the one lock](../docs/scale.md#the-catalogue) does several times the needed rate.
+would let writes scale, but groups that span tenants would deadlock. We did not build that, since [the one lock](../docs/reference/scale.md#the-catalogue) does several times the needed rate.
 Statements whose answer nobody needs go out with the next, which halves the round trips made under it.
 
 ## A gateway that may be dead

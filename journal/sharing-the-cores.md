@@ -49,7 +49,7 @@ shares with bulk, where it had an eighth, and a twenty-third of one that it shar
 - **A standing queue is refused.** Bodies over 64 KiB waited on disk without limit, so under overload nothing was refused and every receipt came later than the last.
 - **`put` had 256 files in flight,** and each waits a seal: 40 seals for 10,000 files, on any machine. It now has up to 12,000.
 
-The figures are in [docs/performance.md](../docs/performance.md). The options marked "not built" were weighed by arithmetic only.
+The figures are in [docs/reference/performance.md](../docs/reference/performance.md). The options marked "not built" were weighed by arithmetic only.
 
 ## What went wrong
 

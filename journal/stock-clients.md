@@ -3,7 +3,7 @@
 *A receipt no longer waits for a seal, so `lanternvault settings` has been removed. The early 200 remains, for large completions and for tenants that wait for seals. The last commit of the old design is 0558d12.*
 
 **The problem.** S3 clients expect a write to take milliseconds. Ours takes a seal, and we may not say 200 before it.
-[docs/clients.md](../docs/clients.md) has what each client did on `production`.
+[docs/guides/clients.md](../docs/guides/clients.md) has what each client did on `production`.
 
 ## Keeping a client waiting
 

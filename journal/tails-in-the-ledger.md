@@ -3,7 +3,7 @@
 ## The problem
 
 A receipt used to wait for a seal. Now it waits only for three masked copies, and the ledger must make sure that they are sealed soon, are challenged meanwhile, and earn nothing until then.
-It must do so without adding state to 60 million sealed replicas, and without a pass over every tail in every slot. [The protocol](../docs/protocol.md#batches-and-tails) has the rules. This page has the reasons.
+It must do so without adding state to 60 million sealed replicas, and without a pass over every tail in every slot. [The protocol](../docs/design/protocol.md#batches-and-tails) has the rules. This page has the reasons.
 
 There was an older gap too: no new replica was challenged until the next window, apart from its first challenge. Its loss could take one and a half windows to show.
 No test of the rules looked at that first window: all of them passed both before and after the change. The fresh draws below close that gap for sealed appends and repairs too.

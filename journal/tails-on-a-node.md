@@ -1,7 +1,7 @@
 # Tails on a node
 
 **The problem.** A receipt no longer waits for a seal. So a node holds receipted bytes in a second, temporary form, must replace that form before a deadline, and must then delete it.
-Each of those can go wrong: a sync too many slows every receipt, a late seal is a fault, and a wrong delete loses a file. [The guide](../docs/node.md#pads-and-tails) says what a node does. This page says why.
+Each of those can go wrong: a sync too many slows every receipt, a late seal is a fault, and a wrong delete loses a file. [The guide](../docs/operations/node.md#pads-and-tails) says what a node does. This page says why.
 
 ## One sync for a batch
 

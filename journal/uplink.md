@@ -33,5 +33,5 @@ On loopback, with two 8 MiB replies at a time on one connection, four runs gave 
 
 A test in `tests/network/hostile.rs` floods a node through a relay, so that it needs no privileges.
 
-**What is left.** A peer that acknowledges bytes before it has them can make TCP overrun any link, and a flood of small requests or handshakes is still [the operator's to stop](../docs/protocol.md#what-is-not-proved).
+**What is left.** A peer that acknowledges bytes before it has them can make TCP overrun any link, and a flood of small requests or handshakes is still [the operator's to stop](../docs/design/protocol.md#what-is-not-proved).
 Two principals whose readers stall can delay other readers by 5 s at a time. They cannot delay proofs or inspections.

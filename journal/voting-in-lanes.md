@@ -1,6 +1,6 @@
 # How a verifier votes in lanes
 
-**The problem.** In a [lane](../docs/lanes.md) a verifier signs twice for each batch, with no consensus to remember that for it. It must never lock two chains, and its tip must show every batch that it gave a receipt share for, whatever it has lost meanwhile.
+**The problem.** In a [lane](../docs/design/lanes.md) a verifier signs twice for each batch, with no consensus to remember that for it. It must never lock two chains, and its tip must show every batch that it gave a receipt share for, whatever it has lost meanwhile.
 
 `Voter` holds those rules, and has no I/O or clock. It returns what to sign and a list of changes for the journal. The rest of the verifier keeps one rule: nothing leaves until all changes so far are synced.
 Signatures and openings are checked outside its lock, and reach it as types that only those checks can make.

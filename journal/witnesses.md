@@ -28,7 +28,7 @@ Only the last was built and measured. The other figures are arithmetic.
 | only 2f+1 verifiers judge each node | 75%, or 71% of seven | one slow verifier then voids a slot |
 | **f+1 read, and the others time fingerprints** | **51%, or 44% of seven** | a second step when a reader lies or fails |
 
-[Measured](../docs/scale.md#the-storm-at-the-verifiers) with `cargo xtask storm` and four verifiers: 602 to 634 Mbit/s each, over a window in which one or another was down for two minutes.
+[Measured](../docs/reference/scale.md#the-storm-at-the-verifiers) with `cargo xtask storm` and four verifiers: 602 to 634 Mbit/s each, over a window in which one or another was down for two minutes.
 
 ## Why it is the same guarantee
 

@@ -1,4 +1,4 @@
-//! The code is held to what `docs/architecture.md` says of it.
+//! The code is held to what `docs/design/architecture.md` says of it.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -21,7 +21,7 @@ fn rows(page: &str) -> BTreeMap<&str, usize> {
 
 #[test]
 fn each_crate_imports_only_from_the_rows_below_it_and_no_tool() {
-    let page = text("docs/architecture.md");
+    let page = text("docs/design/architecture.md");
     let rows = rows(&page);
     for folder in fs::read_dir(root().join("crates")).unwrap() {
         let manifest = text(folder.unwrap().path().join("Cargo.toml"));
@@ -38,7 +38,7 @@ fn each_crate_imports_only_from_the_rows_below_it_and_no_tool() {
 
 #[test]
 fn each_function_to_start_reading_from_is_where_its_link_leads() {
-    let page = text("docs/architecture.md");
+    let page = text("docs/design/architecture.md");
     let links = page.split("[`").filter_map(|rest| {
         let (name, rest) = rest.split_once("`](../")?;
         Some((name.split_once("::")?.1, rest.split_once(')')?.0))

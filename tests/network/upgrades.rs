@@ -2,7 +2,7 @@
 //!
 //! Each archive in `tests/stored` has masked tails, a repair under way and an unfinished upload.
 //! Beside the network it holds every file and receipt, and what that release's ledger said at the
-//! end. `docs/formats.md` says how they were made. Each change of format extends these tests.
+//! end. `docs/reference/formats.md` says how they were made. Each change of format extends these tests.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -22,7 +22,7 @@ def digest(data):
 
 
 def outcome(write):
-    """docs/s3.md, "What an answer means". Status 0 is no connection, and None is no answer."""
+    """docs/operations/s3.md, "What an answer means". Status 0 is no connection, and None is no answer."""
     status = write["status"]
     if status in (200, 204) and not write["code"]:
         return "saved"
@@ -315,7 +315,7 @@ class Check:
             self.need("a_failure_names_a_replica", passed == (not faulty), lambda: f"{node[:8]}, window {window}: {passed}, with {faulty} faulty")
 
     def ledger_never_goes_back(self):
-        """docs/verifier.md gives a verifier that is behind 3 s to fall silent."""
+        """docs/operations/verifier.md gives a verifier that is behind 3 s to fall silent."""
         for status in self.of["status"]:
             before = max((it["window"] for it in self.of["status"] if it["t1"] < status["t0"] - 3), default=0)
             self.need("ledger_never_goes_back", status["window"] >= before, lambda: f"window {before}, then {status['window']} at {status['t0']}")

@@ -465,7 +465,7 @@ class Net:
         return each(back_up, self.verifiers)
 
     def restore_ledger(self, backups, meanwhile=lambda: None):
-        """Every checkpoint and local backup is lost. Then come the steps of docs/deploy.md."""
+        """Every checkpoint and local backup is lost. Then come the steps of docs/operations/deploy.md."""
         with self.harm("restart from a backup", self.gateways + self.verifiers):
             kill(self.gateways + self.verifiers)
             for verifier in self.verifiers:

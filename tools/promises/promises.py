@@ -3,7 +3,7 @@
 
     LANTERNVAULT=path/to/lanternvault promises.py SCENARIO [--seed N] [--seconds S] [--gateways G] [--postgres] [--out DIR]
 
-Exit 1 if a promise was broken, and 2 if the scenario could not be run. The figure is the last line. See docs/check.md.
+Exit 1 if a promise was broken, and 2 if the scenario could not be run. The figure is the last line. See docs/reference/check.md.
 """
 import argparse, base64, contextlib, functools, hashlib, http.client, itertools, json, math, os, random, re, shutil, signal, statistics, subprocess, sys, time, traceback
 from collections import Counter, defaultdict
@@ -336,7 +336,7 @@ def halt(net):
             kill(holders[:2])
             phase("and two nodes dead")
             start(holders[:2])
-        # docs/s3.md promises this only of a gateway that is alone on its catalogue.
+        # docs/operations/s3.md promises this only of a gateway that is alone on its catalogue.
         restart(net.gateways)
         phase("and the gateway restarted", len(net.gateways) == 1)
         restart(net.gateways)
@@ -355,7 +355,7 @@ def halt(net):
 
 @scenario
 def repair(net):
-    """On `rig`, a sixth of the nodes is destroyed under light load. docs/protocol.md states the time."""
+    """On `rig`, a sixth of the nodes is destroyed under light load. docs/design/protocol.md states the time."""
     rate = json.loads(subprocess.check_output([net.binary, "calibrate", "--profile", "rig", "--json"]))["seal_mb_s_per_core"]
     # More nodes on four cores would each take so little at a time that filling them would be very slow.
     net.launch(nodes=6, regions=6, max_pads=16)
@@ -1634,7 +1634,7 @@ def hostile(net):
         failed = Counter(it["status"] for it in answers if it["status"] != 200 or it.get("cut"))
         net.claim("strangers_stop_nothing", not failed, f"{attack}: of {len(answers)} requests these failed: {dict(failed)}; "
                   f"the slowest took {max(it['t1'] - it['t0'] for it in answers):.1f} s; the stranger did {done}")
-        # docs/verifier.md lets strangers hold 2 GiB on a lane. Only `deaf` and `idle` hold anything for long, each on one lane at most.
+        # docs/operations/verifier.md lets strangers hold 2 GiB on a lane. Only `deaf` and `idle` hold anything for long, each on one lane at most.
         net.claim("strangers_take_bounded_memory", max(most.values()) <= 2048 + 256, f"{attack}: a process grew by {max(most.values())} MiB")
         grown = max(log_mb(target) - before[target][1] for target in targets)
         net.claim("strangers_fill_no_log", grown < 1, f"{attack}: a log grew by {grown:.2f} MB")
@@ -1788,7 +1788,7 @@ def liars(net):
         for trick in "honest", *proving, *serving:
             net.turn(gang, trick)
             if trick in serving:
-                # Its next read is up to a window away, and docs/protocol.md gives verifiers 40 s to decide it.
+                # Its next read is up to a window away, and docs/design/protocol.md gives verifiers 40 s to decide it.
                 took = until(lambda: all(net.standing(node)["faulty_replicas"] for node in gang), net.window_s + 40, 1)
                 net.claim("false_proofs_are_faults", took < math.inf, f"{trick}: both are marked after {took} s")
             passed = net.passes(gang, 2)

@@ -304,7 +304,7 @@ def relapse(net: Net) -> None:
 
 
 def undo_fork(net: Net, latest: dict[Process, Path]) -> None:
-    """The steps of docs/deploy.md."""
+    """The steps of docs/operations/deploy.md."""
     put_back(net, latest)
     start(net.verifiers)
     if until(net.status, 30) == math.inf or until(lambda: not all(it.alive() for it in net.verifiers), 10) < math.inf:

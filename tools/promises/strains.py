@@ -10,7 +10,7 @@ from history import outcome
 from network import BASE_PORT, QUICK, Net, Process, between, now, replace, until
 from recovery import log_sizes, steady_load
 
-# docs/gateways.md gives a gateway 4 s and a slot to miss a verifier.
+# docs/operations/gateways.md gives a gateway 4 s and a slot to miss a verifier.
 MISSED_AFTER_S = 10
 # A takeover needs about 15 s, and waiting out a leeway takes 315 s.
 RESUMES_WITHIN_S = 60

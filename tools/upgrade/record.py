@@ -1,6 +1,6 @@
 """Records the folders of a network that the previous release wrote and was killed on.
 
-tests/network/upgrades.rs opens them. docs/formats.md has the commands that made those in tests/stored.
+tests/network/upgrades.rs opens them. docs/reference/formats.md has the commands that made those in tests/stored.
 """
 
 import argparse

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-# The settings that docs/deploy.md asks for.
+# The settings that docs/operations/deploy.md asks for.
 TCP_SETTINGS = ["tcp_rmem=4096 4194304 33554432", "tcp_wmem=4096 16384 16777216", "tcp_slow_start_after_idle=0"]
 
 

@@ -37,7 +37,7 @@ def parse() -> argparse.Namespace:
         parser.add_argument(f"--{flag}", type=type(default), default=default, help=f"{text} (default: {default})")
     for flag, text in [
         ("real-seal", "use production's seal, and not an insecure one of one round"),
-        ("stock-tcp", "leave out the TCP settings of docs/deploy.md"),
+        ("stock-tcp", "leave out the TCP settings of docs/operations/deploy.md"),
         ("postgres", "put the gateways in one region, with one catalogue in PostgreSQL"),
         ("keep", "keep the network's folder at the end"),
     ]:

@@ -31,7 +31,7 @@ pub struct Config {
     // Off by default, since it is one more server to run. Set it for gateways on several machines,
     // so that the others go on when one is lost.
     // In one burst, on an earlier build, it recorded 570 uploads a second against SQLite's
-    // 2,900 (docs/scale.md). See journal/sharing-a-catalogue.md.
+    // 2,900 (docs/reference/scale.md). See journal/sharing-a-catalogue.md.
     pub postgres: Option<String>,
     /// The root certificates that may vouch for PostgreSQL, in PEM, in place of the system's.
     pub postgres_ca_file: Option<PathBuf>,
@@ -56,7 +56,7 @@ pub struct Config {
     /// is full is paid for whole, and the gateway otherwise bears the cost of its empty part.
     // It is off (0) by default. No reason is recorded, but it bills small files for more than their
     // size. Set it if the tenants are strangers. At two segments, no write takes more than twice
-    // the segments that it pays for (docs/s3.md). That is arithmetic, and the gain was not
+    // the segments that it pays for (docs/operations/s3.md). That is arithmetic, and the gain was not
     // measured. See journal/renewal.md.
     #[serde(default)]
     pub least_billed_bytes: u64,
@@ -80,7 +80,7 @@ pub struct Config {
     /// out of date, and refuse all writes.
     // It gains reads through the gateway with no verifiers. Off by default, since answers may be
     // stale and nothing can be saved. Turn it on only while the verifiers are gone
-    // (docs/emergency.md). The gain was not measured. See journal/reading-without-verifiers.md.
+    // (docs/guides/emergency.md). The gain was not measured. See journal/reading-without-verifiers.md.
     #[serde(default)]
     pub read_only: bool,
     /// With these, `listen` speaks only HTTPS.

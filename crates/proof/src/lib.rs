@@ -3,7 +3,7 @@
 //! A segment's plaintext has a [`DataRoot`], under which a [`RangeProof`] places the bytes of a
 //! read. Its sealed form has a [`SealedRoot`], and a replica's sealed roots have a [`Commitment`],
 //! under which an [`Opening`] places the leaf that a [`challenge`] picked. There is no I/O here.
-//! `docs/proofs.md` has the formats.
+//! `docs/design/proofs.md` has the formats.
 //!
 //! ```
 //! use proof::{Commitment, Layout, Seed, challenge};

@@ -1,5 +1,5 @@
 //! Files, as their gateway describes them. The ledger and the nodes never see any of this in the
-//! clear. `docs/files.md` has the formats.
+//! clear. `docs/design/files.md` has the formats.
 
 use std::fmt;
 use std::ops::Range;

@@ -1,5 +1,5 @@
 //! Lanes: segments that consensus opens in advance, and whose batches are certified without it.
-//! `docs/lanes.md` describes the protocol.
+//! `docs/design/lanes.md` describes the protocol.
 
 use codec::byte_string;
 use proof::challenge::FIRST_LEAVES_PER_SEGMENT;

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The version of the ledger's rules that this build implements. Raise it with the first change,
-/// after a release, to what a block does to the ledger. `docs/formats.md` has the other steps.
+/// after a release, to what a block does to the ledger. `docs/reference/formats.md` has the other steps.
 pub const RULES_VERSION: u32 = 10;
 
 /// A release of the program.

@@ -1,4 +1,4 @@
-//! The encoding that is slow to make and quick to undo. `docs/seal.md` specifies it.
+//! The encoding that is slow to make and quick to undo. `docs/design/seal.md` specifies it.
 //!
 //! A segment is a ring of 32-byte labels. Each step rewrites one label with two modular square
 //! roots, masked by a mix of twelve earlier labels, so the steps can only be made one after another.

@@ -1,4 +1,4 @@
-//! Backups of the ledger, and restoring a verifier from one. `docs/deploy.md` has the procedure.
+//! Backups of the ledger, and restoring a verifier from one. `docs/operations/deploy.md` has the procedure.
 //!
 //! A backup is one checkpoint that f+1 verifiers vouched for. It holds no secret and no key share.
 //! The verifier that made it records its digest and keeps every later block, so a restore loses nothing.

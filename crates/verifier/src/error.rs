@@ -48,7 +48,7 @@ pub enum Error {
     #[error(
         "this verifier's ledger is under rules {0}, and release {release} opens only those under \
          rules {oldest} to {RULES_VERSION}. Nothing was changed: start the release that it last \
-         ran, and see \"Upgrades\" in docs/deploy.md",
+         ran, and see \"Upgrades\" in docs/operations/deploy.md",
         release = env!("CARGO_PKG_VERSION"), oldest = PREVIOUS_RULES.start()
     )]
     UnknownRules(u32),

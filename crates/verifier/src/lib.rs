@@ -1,4 +1,4 @@
-//! The process around the ledger. `docs/verifier.md` tells how it works and how to run one.
+//! The process around the ledger. `docs/operations/verifier.md` tells how it works and how to run one.
 //!
 //! `execute` applies finalized blocks and publishes each state. Three things read those states:
 //! [`rounds`] makes beacons and judges proofs, [`inspect`] decodes whole segments, and `serve`

@@ -109,7 +109,7 @@ async fn warn_of_losses(shared: &Shared) {
                     "the verifiers have been rolled back: a witness holds this verifier's signature on a \
                      later block than they have, so this one neither votes nor answers. Bring back \
                      their latest `secrets_dir`. If they are back already, the witness has seen a fork: see \
-                     docs/deploy.md. If they are lost, read the files by receipt or \
+                     docs/operations/deploy.md. If they are lost, read the files by receipt or \
                      through a read-only gateway, and save them to a new network"
                 }
                 false => {

@@ -1,4 +1,4 @@
-//! Attacks on the seal. `docs/attacks.md` describes them, and `cargo xtask attack` runs them.
+//! Attacks on the seal. `docs/design/attacks.md` describes them, and `cargo xtask attack` runs them.
 //!
 //! A [`Search`] chooses which labels to keep, a [`Game`] says how soon the rest could be known with
 //! a core for every step, and a [`Plan`] really makes them.

@@ -1,4 +1,4 @@
-//! `cargo xtask disk`: the proof storm at one node's disk. `docs/scale.md` has the steps.
+//! `cargo xtask disk`: the proof storm at one node's disk. `docs/reference/scale.md` has the steps.
 //!
 //! It works on the folder that `lanternvault layout write` made, and `node-0` is the node under test.
 

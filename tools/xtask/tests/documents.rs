@@ -155,5 +155,7 @@ fn whatever_is_said_to_hold_a_promise_is_in_the_source() {
     let known = sources.iter().flat_map(|file| words(&file.path).chain(words(&file.text)));
     let known: BTreeSet<_> = known.collect();
     let is_missing = |code: &&str| words(code).count() == 1 && !known.contains(code);
-    assert_none(&[File::read("docs/promises.md")], |it| it.code().filter(is_missing).collect());
+    assert_none(&[File::read("docs/reference/promises.md")], |it| {
+        it.code().filter(is_missing).collect()
+    });
 }

@@ -94,7 +94,7 @@ pub enum ReadError {
     Unavailable { sector: SectorId, last: String },
     #[error(
         "the verifiers do not answer, and no node says that it holds sector {sector} ({answered} \
-         answered): start its nodes, or name any running node, as docs/emergency.md describes"
+         answered): start its nodes, or name any running node, as docs/guides/emergency.md describes"
     )]
     NoHolder { sector: SectorId, answered: usize },
 }

@@ -1,4 +1,4 @@
-"""Prints vectors.json: a second implementation of docs/proofs.md, with its own BLAKE3 and AES."""
+"""Prints vectors.json: a second implementation of docs/design/proofs.md, with its own BLAKE3 and AES."""
 
 import json
 import struct

@@ -1,5 +1,5 @@
 //! Stored receipts and replicas depend on these values. `vectors.py` derives them from the
-//! formats in `docs/proofs.md` alone.
+//! formats in `docs/design/proofs.md` alone.
 
 use proof::{
     Batch, BatchPath, DataRoot, DataTree, Dice, Mask, PAGE_BYTES, PageRoots, SectorRoot, Seed,

@@ -1,4 +1,4 @@
-//! A verifier's part in lanes, which `docs/lanes.md` describes.
+//! A verifier's part in lanes, which `docs/design/lanes.md` describes.
 //!
 //! [`Voter`] decides what to sign, and does no I/O, so simulations drive it too. `checks` verifies
 //! signatures and openings before they reach it. `driver` syncs its `journal` and submits its votes.

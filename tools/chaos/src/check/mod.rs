@@ -22,7 +22,7 @@ use crate::record::{Goal, Got, Outcome};
 
 type Checker = fn(&Record) -> Finding;
 
-/// Each starts with the number of the promise in `docs/promises.md` that it holds.
+/// Each starts with the number of the promise in `docs/reference/promises.md` that it holds.
 const PROMISES: [(&str, Checker); 29] = [
     ("1_saved_has_a_receipt", files::saved_has_a_receipt),
     ("1_saved_stays", files::saved_stays),
@@ -97,7 +97,7 @@ pub fn check(record: &Record) -> Report {
     report
 }
 
-/// The checkers that `docs/promises.md` cites for this run's storm or disaster, and that found
+/// The checkers that `docs/reference/promises.md` cites for this run's storm or disaster, and that found
 /// nothing in it to judge. Such a run has not shown what it is cited for.
 pub fn unjudged(record: &Record) -> Vec<&'static str> {
     let mut cited = record.disaster.map_or(Vec::new(), |(disaster, _)| cited_for(disaster));

@@ -1,4 +1,4 @@
-//! The yearly chance of losing data. `docs/durability.md` has the method and the results.
+//! The yearly chance of losing data. `docs/design/durability.md` has the method and the results.
 //!
 //! `history` draws what happens to the nodes. `replay` plays one history to the real ledger, which
 //! shows how many trios of nodes the sectors end up on. `model` takes that number, and works out what
