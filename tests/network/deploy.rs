@@ -48,7 +48,8 @@ fn the_examples_parse_and_prometheus_scrapes_where_they_listen() {
 async fn systemd_finds_nothing_to_say_of_the_units() {
     let folder = tempfile::tempdir().unwrap();
     let units = ["lanternvault@.service", "lanternvault-dashboard.service"].map(|name| {
-        let unit = text(name).replace("/usr/local/bin/lanternvault", binary().to_str().unwrap());
+        let unit = text(name)
+            .replace("ExecStart=lanternvault", &format!("ExecStart={}", binary().display()));
         fs::write(folder.path().join(name), unit).unwrap();
         folder.path().join(name.replace('@', "@node"))
     });

@@ -2,6 +2,7 @@
 
 mod clients;
 mod lint;
+mod package;
 mod promises;
 mod targets;
 mod test;
@@ -21,6 +22,8 @@ enum Task {
         /// Run only the tests that have one of these in their name.
         names: Vec<String>,
     },
+    /// Build a .deb and a .tar.gz, with the systemd units, the example settings and the manual.
+    Package(package::Options),
     /// The standard run: times to receipt and to read, with every answer checked.
     Bench(Options),
     /// Offer more than a network can carry, beside a tenant that asks for little.
@@ -74,6 +77,7 @@ fn main() -> Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
     match Task::parse() {
         Task::Test { names } => test::test(&names),
+        Task::Package(options) => package::build(options),
         Task::Bench(options) => experiment("bench", options),
         Task::Wan(Options { options }) => wan::time(&options),
         Task::Overload(options) => experiment("overload", options),
