@@ -40,7 +40,7 @@ fn each_crate_imports_only_from_the_rows_below_it_and_no_tool() {
 fn each_function_to_start_reading_from_is_where_its_link_leads() {
     let page = text("docs/design/architecture.md");
     let links = page.split("[`").filter_map(|rest| {
-        let (name, rest) = rest.split_once("`](../")?;
+        let (name, rest) = rest.split_once("`](../../")?;
         Some((name.split_once("::")?.1, rest.split_once(')')?.0))
     });
     let links: Vec<_> = links.collect();
