@@ -25,12 +25,18 @@ A hedged batch may be kept twice. An entry names a batch by its hash, so a rebui
 | Keep a tombstone while the record's sector lasts | Those sectors are renewed for their other files, so most tombstones would be kept for ever |
 | **Note both lanes before the second is sent anything** | Chosen. It costs a retry one write, and no crash can lose the note. Which lanes kept the batch is looked up only when the file's sectors end |
 
-A rebuild notes the batches that it sees twice.
+A rebuild notes every batch that it reads. At first it noted only those that it saw twice in one attempt. So it missed a copy whose nodes returned later, and took the file for ended while a later rebuild could still find it.
+Keeping the attempt's index would not have survived a restart. The price is a row for each batch, until its sector ends. A lookup passes over the batch's own sector, so it asks the ledger nothing more.
+
+Two more ways to miss a copy were found by reading. Duplicates were looked up only for a version's current claim, and not for its other copies. And the bookmark could pass a piece that was still in flight, so a backup could be beyond its first lane and lack the note of its second.
+
+## A takeover, and receipts that are ahead of the ledger
+
+A copy, or a multipart upload's completion, can name a piece in another gateway's lane. If the ledger lacked that piece when the writer was taken over, its entry was dropped as no file. Deleting the key was then needless, and a later rebuild showed the file.
+Freezing the living gateways' lanes would have stalled their uploads. Instead the takeover waits until 2f+1 verifiers list the last batch that the catalogue has of each open sector, which takes at most a slot.
 
 ## What remains
 
-- A rebuild misses a duplicate batch of pieces if it reads the two copies in different attempts. That copy could outlive its tombstone. This is an open bug, found by reading, and has no test.
 - After a crash, a batch that was kept without a receipt leaves its sector unread until it is sealed, and so every older name waits, and not only its own. Saving its bytes in a fresh lane would end that.
-- A takeover looks for pieces on the ledger, which may be a slot behind another gateway's lane.
 - Of the gateway's network tests, only `leases`, two of `s3` and one of `keeping` were run here, and passed. `endings`, `gateways`, `renewal`, `large_uploads` and the rest of those two were not. No latency has been measured on real processes.
 - The changes to the tests in `crates/archive` have had no independent check.

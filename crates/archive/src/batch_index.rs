@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 use proof::{Batch, DataRoot};
-use protocol::{LaneId, SectorId};
+use protocol::SectorId;
 use rusqlite::{Connection, OptionalExtension};
 use serde::de::DeserializeOwned;
 
-use super::{Duplicate, RecoverError};
+use super::RecoverError;
 
 /// The file is of no use after a crash, so nothing is journalled or synced.
 const SCHEMA: &str = "
@@ -28,29 +28,16 @@ pub(crate) type Location = (SectorId, u32, Batch);
 pub(crate) struct BatchIndex(Arc<Mutex<Option<Connection>>>);
 
 impl BatchIndex {
-    /// Returns both places of each batch that is already known in another.
-    pub(crate) async fn add(
-        &self,
-        locations: Vec<Location>,
-    ) -> Result<Vec<Duplicate>, RecoverError> {
+    pub(crate) async fn add(&self, locations: Vec<Location>) -> Result<(), RecoverError> {
         self.with(move |db| {
             let transaction = db.transaction()?;
             let sql = "INSERT OR REPLACE INTO batches VALUES (?1, ?2)";
-            let mut duplicates = Vec::new();
             for location @ (_, _, batch) in &locations {
-                let known = value(&transaction, LOCATE, batch.hash)?;
-                if let Some(other) = known
-                    .and_then(|it| codec::decode(&it).ok())
-                    .filter(|it: &Location| it != location)
-                {
-                    let name = |(sector, segment, _)| (batch.hash, LaneId { sector, segment });
-                    duplicates.extend([other, *location].map(name));
-                }
                 transaction
                     .prepare_cached(sql)?
                     .execute((batch.hash.0, codec::encode(location)))?;
             }
-            transaction.commit().map(|()| duplicates)
+            transaction.commit()
         })
         .await
     }

@@ -26,6 +26,13 @@ impl Archive {
         _ = self.0.driver.note_duplicates.set(Box::new(move |them| note(them).boxed()));
     }
 
+    /// Waits until no batch that has been sent so far can go to a further lane.
+    pub async fn until_duplicates_are_noted(&self) {
+        for batch in self.0.driver.batches_in_flight() {
+            batch.outcome.wait().await;
+        }
+    }
+
     /// Its place and certificate, if that lane did keep it and the sector has not ended.
     pub async fn certify_duplicate(
         &self,

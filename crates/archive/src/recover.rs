@@ -12,9 +12,9 @@ use protocol::{
     Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
 };
 
+use super::Archive;
 use super::batch::within;
 use super::survey::{Certification, Found, FoundBatch, Survey};
-use super::{Archive, Duplicate};
 
 /// How many batches of one segment are turned into receipts at once.
 const BATCHES_AT_ONCE: usize = 8;
@@ -78,11 +78,6 @@ impl Recovery {
     pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
         let survey = Survey::new(archive.clone(), lost, floors);
         Self { archive: archive.clone(), survey }
-    }
-
-    /// The batches that have been seen in two places since the last call.
-    pub fn take_duplicates(&self) -> Vec<Duplicate> {
-        std::mem::take(&mut daemon::lock(&self.survey.duplicates))
     }
 
     /// A sector's segments, in order. A sector whose term is over has none.

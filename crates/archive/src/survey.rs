@@ -11,11 +11,11 @@ use futures::{StreamExt, future, stream};
 use proof::{Batch, DataRoot};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::calls::tails::BatchesOf;
-use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
+use protocol::{Certified, Committee, LaneId, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use super::batch_index::{BatchIndex, Location};
+use super::batch_index::BatchIndex;
 use super::sealed::SealedPrefix;
 use super::{Archive, Duplicate, Floors, RecoverError};
 
@@ -37,8 +37,6 @@ pub(crate) struct Survey {
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
     /// batch filled it, since such a batch has the segment's root as its hash.
     index: BatchIndex,
-    /// The batches that have been seen in two places, until the caller takes them.
-    pub(crate) duplicates: Mutex<Vec<Duplicate>>,
     /// The searches for full and for other batches. The first need not list sealed segments.
     rest: [tokio::sync::Mutex<Rest>; 2],
 }
@@ -116,7 +114,6 @@ impl Survey {
             lost,
             looks: Mutex::default(),
             index: BatchIndex::default(),
-            duplicates: Mutex::default(),
             rest: Default::default(),
         }
     }
@@ -147,12 +144,6 @@ impl Survey {
             sectors.truncate(first);
             *failure = failed.or(failure.take());
         }
-    }
-
-    async fn learn(&self, locations: Vec<Location>) -> Result<(), RecoverError> {
-        let duplicates = self.index.add(locations).await?;
-        lock(&self.duplicates).extend(duplicates);
-        Ok(())
     }
 
     async fn known(&self, hash: &DataRoot) -> Result<Option<FoundBatch>, RecoverError> {
@@ -208,7 +199,7 @@ impl Survey {
             let batch = Batch::full(self.archive.segment_bytes(), segment.sealed_root()?);
             Some((id, segment.index, batch))
         };
-        self.learn(Found::all_in(&listing).filter_map(whole).collect()).await?;
+        self.index.add(Found::all_in(&listing).filter_map(whole).collect()).await?;
         Ok(Some(listing))
     }
 
@@ -237,7 +228,7 @@ impl Survey {
             }
             let batches = self.list_batches(segment).await?;
             let (id, index) = segment.position();
-            self.learn(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
+            self.index.add(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
             if let Some(root) = root {
                 self.index.keep_listing(root, &batches).await?;
             }
@@ -259,7 +250,7 @@ impl Survey {
         let (id, index) = segment.position();
         let fetch = || async {
             let certified = self.archive.0.reader.certified_batches(id, index).await?;
-            self.learn(certified.keys().map(|&batch| (id, index, batch)).collect()).await?;
+            self.index.add(certified.keys().map(|&batch| (id, index, batch)).collect()).await?;
             Ok::<_, RecoverError>(certified)
         };
         let certified = segment.sector.stranded[index as usize].get_or_try_init(fetch).await?;
@@ -358,6 +349,15 @@ impl Found {
     /// Whether its sector may get more.
     pub fn is_open(&self) -> bool {
         self.sector.is_open
+    }
+
+    /// The batches that have been seen in it. Any of them may have a duplicate elsewhere.
+    pub fn seen_batches(&self) -> Vec<Duplicate> {
+        let (lane, at) =
+            (LaneId { sector: self.sector.id, segment: self.index }, self.index as usize);
+        let listed = self.sector.batches[at].get().into_iter().flatten().flat_map(|it| it.iter());
+        let stranded = self.sector.stranded[at].get().into_iter().flat_map(BTreeMap::keys);
+        listed.chain(stranded).map(|batch| (batch.hash, lane)).collect()
     }
 
     /// Whether it is the masked end of an open sector, and so may get more batches.

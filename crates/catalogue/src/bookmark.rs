@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::SectorId;
+use protocol::{Certified, Contents, PlacedBatch, Saved, SectorId};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, all, decoded, encoded, run};
@@ -34,6 +34,23 @@ impl Catalogue {
     /// The run that appends to each sector, among those that the bookmark has not passed.
     pub async fn claimed_sectors(&self) -> Result<BTreeMap<SectorId, RunId>> {
         Ok(self.db.read(claimed).await?.into_iter().collect())
+    }
+
+    /// In each claimed sector, the last batch whose certificate is recorded.
+    pub async fn latest_batches(&self) -> Result<Vec<(SectorId, PlacedBatch)>> {
+        let sql =
+            "SELECT certificate FROM certificates WHERE sector = ?1 ORDER BY number DESC LIMIT 1";
+        let read = move |db: Db| {
+            let mut latest = Vec::new();
+            for (id, _) in claimed(db)? {
+                let last: Option<Certified<Saved>> = decoded(db, sql, (id.0,))?;
+                if let Some(Contents::Batch(placed)) = last.map(|it| it.statement.contents) {
+                    latest.push((id, placed));
+                }
+            }
+            Ok(latest)
+        };
+        self.db.read(read).await
     }
 
     pub async fn move_bookmark(&self, ours: RunId, progress: Progress) -> Result<()> {

@@ -1,5 +1,5 @@
-//! The lanes that may have kept each batch that was sent to more than one. A version is not forgotten
-//! while a rebuild could find it there, so that no copy outlives its tombstone.
+//! The lanes that may have kept each batch that was sent to more than one, or that was read back. A
+//! version is not forgotten while a rebuild could find it there, so that no copy outlives its tombstone.
 
 use std::sync::Arc;
 
@@ -26,12 +26,13 @@ impl Catalogue {
         self.db.write_soon(write).await
     }
 
-    pub async fn any_is_duplicated(&self, hashes: Vec<DataRoot>) -> Result<bool> {
-        let sql = "SELECT 1 FROM duplicates WHERE hash = ?1 LIMIT 1";
+    /// Whether any of these batches may be in another sector than the one beside it.
+    pub async fn any_is_duplicated(&self, batches: Vec<(DataRoot, SectorId)>) -> Result<bool> {
+        let sql = "SELECT 1 FROM duplicates WHERE hash = ?1 AND sector <> ?2 LIMIT 1";
         let read = move |db: Db| {
-            hashes
-                .iter()
-                .try_fold(false, |found, hash| Ok(found || exists(db, sql, (&hash.0[..],))?))
+            batches.iter().try_fold(false, |found, (hash, sector)| {
+                Ok(found || exists(db, sql, (&hash.0[..], sector.0))?)
+            })
         };
         self.db.read(read).await
     }

@@ -111,18 +111,19 @@ impl Expiry {
 
     /// Notes another copy of a file, if each of its batches that has ended was also kept by a lane that
     /// lasts.
-    async fn add_copy_from_duplicates(&self, version: Serial) -> Result<Duplicate, Failure> {
-        let claim = self.catalogue.claim(version).await?.filter(|it| it.entry.content.is_some());
-        let Some(mut claim) = claim else { return Ok(Duplicate::None) };
-        let hashes = claim.placed_pieces().map(|placed| placed.batch).chain([claim.record.batch]);
-        let (hashes, known, mut certificates) =
-            (Vec::from_iter(hashes), Ends::default(), Vec::new());
-        if !self.catalogue.any_is_duplicated(hashes.clone()).await? {
+    async fn add_copy_from_duplicates(&self, mut claim: Claim) -> Result<Duplicate, Failure> {
+        let pieces = claim.placed_pieces().map(|it| (it.batch, it.proof.place.sector));
+        let batches =
+            Vec::from_iter(pieces.chain([(claim.record.batch, claim.record.place.sector)]));
+        if claim.entry.content.is_none()
+            || !self.catalogue.any_is_duplicated(batches.clone()).await?
+        {
             return Ok(Duplicate::None);
         }
+        let (known, mut certificates) = (Ends::default(), Vec::new());
         let mut places = Vec::from_iter(claim.pieces.iter_mut().map(|piece| &mut piece.place));
         places.push(&mut claim.record.place);
-        'batches: for (place, hash) in places.into_iter().zip(hashes) {
+        'batches: for (place, (hash, _)) in places.into_iter().zip(batches) {
             if self.end_of(place.sector, &known).await?.is_some() {
                 continue;
             }
@@ -150,18 +151,21 @@ impl Expiry {
     /// Says false if that cannot be told yet, because a sector that is unread may hold one.
     pub(crate) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
         let incomplete = self.catalogue.incomplete();
-        let duplicate = Box::pin(self.add_copy_from_duplicates(version)).await?;
+        let (copies, mut duplicates) = (self.catalogue.copies_of(version).await?, Vec::new());
+        for copy in copies.into_iter().map(|it| it.0).chain(self.catalogue.claim(version).await?) {
+            duplicates.push(Box::pin(self.add_copy_from_duplicates(copy)).await?);
+        }
         for (copy, sectors) in self.catalogue.copies_of(version).await? {
             let each = self.ends_of_all(sectors, &Ends::default()).await?;
             if let Some(ends) = each.and_then(|each| each.into_values().min())
-                && (matches!(&duplicate, Duplicate::Found(it) if **it == copy)
+                && (duplicates.iter().any(|it| matches!(it, Duplicate::Found(it) if **it == copy))
                     || !self.is_cut_off(&copy).await?)
             {
                 self.catalogue.switch_to_copy(copy, Term { version, ends }).await?;
                 return Ok(true);
             }
         }
-        if matches!(duplicate, Duplicate::Unreadable) {
+        if duplicates.iter().any(|it| matches!(it, Duplicate::Unreadable)) {
             return Ok(false);
         }
         if incomplete.is_some_and(|it| it.may_supersede(version))

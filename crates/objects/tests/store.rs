@@ -12,27 +12,58 @@ use futures::TryStreamExt;
 use metadata::Kind;
 use objects::{Content, Options, Store, Write};
 use prometheus_client::registry::Registry;
-use protocol::{Credits, SecretKey};
+use protocol::{Credits, Peer, SecretKey, SectorId};
 use standin::{Conduct, StandIn};
+use tempfile::TempDir;
 use tenants::{Authority, Roster, Tenants};
 use tokio::sync::Notify;
+
+/// A network of so many nodes, and a folder with one tenant's file.
+async fn start(nodes: usize) -> (StandIn, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let enrol = |tenants: &mut Tenants| tenants.enrol(&fixtures::bucket().tenant, Credits(1 << 50));
+    Tenants::edit(&folder.path().join("tenants.toml"), enrol).unwrap();
+    (StandIn::start(nodes).await, folder)
+}
+
+/// One sector ends, and somebody has renewed all the others.
+fn end_only(standin: &StandIn, sector: SectorId) {
+    standin.change(|world| {
+        world.window = world.locate(sector).unwrap().ends.after(1);
+        world.sectors.values_mut().for_each(|it| (it.open, it.ends) = (false, it.ends.after(9)));
+        world.forgotten.insert(sector);
+    });
+}
 
 /// Runs a store on the catalogue in `data_dir` until `work` is done, and then drops it as a crash
 /// would.
 async fn run<T>(standin: &StandIn, data_dir: &Path, work: impl AsyncFnOnce(&Store) -> T) -> T {
+    run_with(standin, options_in(data_dir), work).await
+}
+
+fn options_in(data_dir: &Path) -> Options {
     std::fs::create_dir_all(data_dir).unwrap();
-    let options = Options {
+    Options {
         data_dir: data_dir.into(),
         shared_dir: data_dir.into(),
         tenants_file: data_dir.with_file_name("tenants.toml"),
         ..Options::default()
-    };
+    }
+}
+
+async fn run_with<T>(
+    standin: &StandIn,
+    options: Options,
+    work: impl AsyncFnOnce(&Store) -> T,
+) -> T {
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
     let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
     let archive = Archive::start(network.clone(), None, &mut registry, &mut jobs);
-    let catalogue = Catalogue::open(Site::Sqlite(data_dir.join("catalogue.sqlite"))).await.unwrap();
-    let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
+    let catalogue =
+        Catalogue::open(Site::Sqlite(options.shared_dir.join("catalogue.sqlite"))).await.unwrap();
+    let post = options.data_dir.display().to_string();
+    let newcomer = Newcomer { owner: "us".into(), post, folders: String::new() };
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     let roster = Arc::new(Roster::open(options.tenants_file.clone()).unwrap());
     let layers = (network, archive.clone());
@@ -90,9 +121,7 @@ async fn contents(store: &Store, keys: &[&str]) -> (Vec<Option<Vec<u8>>>, Credit
 
 #[tokio::test]
 async fn a_new_or_an_old_catalogue_catches_up_with_every_write_and_charges_none_twice() {
-    let (standin, folder) = (StandIn::start(3).await, tempfile::tempdir().unwrap());
-    let enrol = |tenants: &mut Tenants| tenants.enrol(&fixtures::bucket().tenant, Credits(1 << 50));
-    Tenants::edit(&folder.path().join("tenants.toml"), enrol).unwrap();
+    let (standin, folder) = start(3).await;
     let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
     let keys = ["kept", "overwritten", "deleted"];
     let (old, new) = (b"old bytes.".to_vec(), b"new bytes.".to_vec());
@@ -119,9 +148,7 @@ async fn a_new_or_an_old_catalogue_catches_up_with_every_write_and_charges_none_
 
 #[tokio::test]
 async fn a_copy_that_was_kept_without_a_receipt_does_not_bring_a_deleted_file_back() {
-    let (standin, folder) = (StandIn::start(6).await, tempfile::tempdir().unwrap());
-    let enrol = |tenants: &mut Tenants| tenants.enrol(&fixtures::bucket().tenant, Credits(1 << 50));
-    Tenants::edit(&folder.path().join("tenants.toml"), enrol).unwrap();
+    let (standin, folder) = start(6).await;
     let (name, bytes) = (fixtures::bucket().key("file"), b"some bytes".to_vec());
 
     run(&standin, &folder.path().join("first"), async |store| {
@@ -134,18 +161,10 @@ async fn a_copy_that_was_kept_without_a_receipt_does_not_bring_a_deleted_file_ba
         write(store, "file", fixtures::file(), Some(&bytes)).await;
         standin.direct(&node, Conduct::Honest);
 
-        // The sector that the receipt names ends, and somebody has renewed the other.
         let record = store.reads.version(&name, None).await.unwrap().unwrap().claim.record;
         let copies = standin.world.borrow().batches().filter(|it| it.hash == record.batch).count();
         assert!(copies >= 2);
-        standin.change(|world| {
-            world.window = world.locate(record.place.sector).unwrap().ends.after(1);
-            world
-                .sectors
-                .values_mut()
-                .for_each(|it| (it.open, it.ends) = (false, it.ends.after(9)));
-            world.forgotten.insert(record.place.sector);
-        });
+        end_only(&standin, record.place.sector);
         let newest = async || store.reads.version(&name, None).await.unwrap();
         while newest().await.is_some_and(|it| it.claim.record.place == record.place) {
             store.leadership.confirm_lease().await.unwrap();
@@ -156,4 +175,88 @@ async fn a_copy_that_was_kept_without_a_receipt_does_not_bring_a_deleted_file_ba
     .await;
     let rebuilt = async |store: &Store| contents(store, &["file"]).await.0;
     assert_eq!(run(&standin, &folder.path().join("second"), rebuilt).await, [None]);
+}
+
+#[tokio::test]
+async fn a_rebuild_notes_two_copies_of_a_piece_although_it_reads_them_in_different_attempts() {
+    let (standin, folder) = start(6).await;
+    let (name, bytes) = (fixtures::bucket().key("file"), vec![7; standin::SEGMENT_BYTES]);
+    let place_of_piece = async |store: &Store| {
+        let newest = store.reads.version(&name, None).await.unwrap();
+        newest.and_then(|it| Some(it.claim.pieces.first()?.place.clone()))
+    };
+    let first = run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(&bytes)).await;
+        let record = store.reads.version(&name, None).await.unwrap().unwrap().claim.record;
+        place_of_piece(store).await.filter(|it| it.sector != record.place.sector).unwrap()
+    })
+    .await;
+
+    // The second copy's nodes cannot be reached until the rebuild has gone into service without it.
+    let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
+    let mut second = first.sector;
+    standin.change(|world| {
+        second = world.keep_again(first.sector);
+        world.sectors.get_mut(&second).unwrap().nodes.fill(nobody);
+    });
+    let hasty =
+        Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.path().join("second")) };
+    run_with(&standin, hasty, async |store| {
+        assert!(store.reads.incomplete().is_some());
+        standin.change(|world| {
+            let nodes = world.sectors[&first.sector].nodes.clone();
+            world.sectors.get_mut(&second).unwrap().nodes = nodes;
+        });
+        while store.reads.incomplete().is_some() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        end_only(&standin, first.sector);
+        while place_of_piece(store).await.as_ref() == Some(&first) {
+            store.leadership.confirm_lease().await.unwrap();
+        }
+        // A store that took the file for ended would see no need for a tombstone.
+        assert!(contents(store, &["file"]).await.0 == [Some(bytes.clone())]);
+        write(store, "file", Kind::Deletion, None).await;
+    })
+    .await;
+    let rebuilt = async |store: &Store| contents(store, &["file"]).await.0;
+    assert_eq!(run(&standin, &folder.path().join("third"), rebuilt).await, [None]);
+}
+
+#[tokio::test]
+async fn a_takeover_finds_a_copy_whose_piece_is_in_a_lane_that_is_ahead_of_the_ledger() {
+    let (standin, folder) = start(3).await;
+    let [original, copy] = ["original", "copy"].map(|key| fixtures::bucket().key(key));
+    let living = options_in(&folder.path().join("living"));
+    let shared_dir = living.shared_dir.clone();
+    let dying = Options { shared_dir, ..options_in(&folder.path().join("dying")) };
+
+    run_with(&standin, living, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "original", fixtures::file(), Some(b"some bytes")).await;
+        let claim = store.reads.version(&original, None).await.unwrap().unwrap().claim;
+        standin.change(|world| world.unreported = Some(claim.record.batch));
+        let content = Content::Copy(Box::new(store.reads.receipt(claim).await.unwrap()));
+        Box::pin(run_with(&standin, dying, async |store| {
+            let before = standin.world.borrow().batches().count();
+            let write = Write { content, ..Write::bare(copy.clone(), fixtures::file()) };
+            store.writes.write(write, &Authority::default()).await.unwrap();
+            standin.until(|world| world.batches().count() > before).await;
+        }))
+        .await;
+
+        let until_settled = async || {
+            while store.reads.is_being_written(&copy).await.unwrap() {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let is_taken_over = |it: &standin::Sector| !it.open && !it.batches.is_empty();
+        standin.until(|world| world.sectors.values().any(is_taken_over)).await;
+        _ = tokio::time::timeout(Duration::from_secs(2), until_settled()).await;
+        standin.change(|world| world.unreported = None);
+        until_settled().await;
+        assert_eq!(contents(store, &["copy"]).await.0, [Some(b"some bytes".to_vec())]);
+    })
+    .await;
 }

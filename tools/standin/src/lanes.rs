@@ -7,12 +7,13 @@ use proof::{Commitment, DataRoot, Layout};
 use protocol::calls::lanes::LaneEnd;
 use protocol::{
     BatchHeader, Chain, Effect, LaneBatch, LaneId, LaneNode, LaneTerms, Locked, PadId, PublicKey,
-    REPLICAS, Rejection,
+    REPLICAS, Rejection, SectorId,
 };
 
 use crate::{Conduct, Sector, World};
 
 /// A sector's unclosed lane.
+#[derive(Clone)]
 pub(crate) struct Lane {
     pub(crate) segment: u32,
     /// By index, each batch that is not kept yet, and the nodes that have signed for it.
@@ -41,6 +42,13 @@ impl World {
             let segments = sector.roots.len() as u32;
             sector.open &= id.segment < segments && segments < self.profile.sector_segments;
         }
+    }
+
+    /// Adds a closed sector with the same batches as this one, as if each had been sent twice.
+    pub fn keep_again(&mut self, id: SectorId) -> SectorId {
+        let copy = SectorId(self.sectors.len() as u64);
+        self.sectors.insert(copy, Sector { open: false, lane: None, ..self.sectors[&id].clone() });
+        copy
     }
 
     /// Refuses the batches that have stalled, and every later one that fills its segment.

@@ -110,7 +110,12 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             Some(party.when(|world| world.end_of(lane)).await)
         })
         .route::<BatchesOf>(|Seat { party, .. }, _, asked: BatchesOf| async move {
-            Some(party.honestly(|world| world.batches_of(asked.sector, asked.segment)).await)
+            let listed = party.honestly(|world| {
+                let mut listed = world.batches_of(asked.sector, asked.segment)?;
+                listed.batches.retain(|it| listed.is_complete || Some(it.hash) != world.unreported);
+                Some(listed)
+            });
+            Some(listed.await)
         })
         .route::<TailsOf>(|Seat { party, .. }, _, _| async move {
             party

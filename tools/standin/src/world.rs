@@ -61,6 +61,8 @@ pub struct World {
     /// While it does, a batch that fills its segment is never locked.
     pub stalls_full_batches: bool,
     pub(crate) refuses_full_batches: bool,
+    /// A batch that the ledger does not list yet, although it has its receipt.
+    pub unreported: Option<DataRoot>,
     /// How many pads every node has free.
     pub free_pads: u32,
     /// While it does, every batch stays masked.
@@ -87,6 +89,7 @@ pub struct World {
 }
 
 /// A sector, with its plaintext.
+#[derive(Clone)]
 #[expect(missing_docs, reason = "the names are the ledger's own")]
 pub struct Sector {
     pub owner: PublicKey,
@@ -117,6 +120,7 @@ impl World {
             opened: HashMap::new(),
             stalls_full_batches: false,
             refuses_full_batches: false,
+            unreported: None,
             free_pads: genesis.profile.max_pads,
             holds_seals: false,
             forgets_batches: false,

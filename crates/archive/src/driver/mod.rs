@@ -129,6 +129,10 @@ impl Driver {
         lock(&self.state).planner.balance()
     }
 
+    pub(super) fn batches_in_flight(&self) -> Vec<Arc<BatchStatus>> {
+        lock(&self.state).batches.values().map(|flight| flight.status.clone()).collect()
+    }
+
     /// Queues a piece that fills a segment.
     pub(super) fn add_full(
         &self,

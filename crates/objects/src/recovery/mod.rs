@@ -23,9 +23,10 @@ use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::schedule::Schedule;
 use protocol::calls::question::{Locate, Now, SectorsOf};
-use protocol::{Action, Committee, LeaseId, Profile, SectorId, SectorInfo, Tick};
+use protocol::calls::tails::BatchesOf;
+use protocol::{Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, SectorInfo, Tick};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::read_back::ReadBack;
 use crate::context::{ASK_TIMEOUT, Handles, Options};
@@ -149,6 +150,7 @@ impl Recovery {
         if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
             return Err(NoAnswer::Timeout.into());
         }
+        self.until_ledger_has_our_receipts().await?;
         let unreadable = Mutex::new(Vec::new());
         let note = |gap: Gap, unread: Vec<_>| {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
@@ -166,6 +168,32 @@ impl Recovery {
         if unreadable.is_empty() { Ok(()) } else { Err(CatchUpError::Unreadable(unreadable.len())) }
     }
 
+    /// An entry may share a piece that is in a living gateway's lane, where receipts run ahead of the
+    /// ledger. If the ledger lacked that piece, the entry would seem to be no file.
+    async fn until_ledger_has_our_receipts(&self) -> Result<(), CatchUpError> {
+        let wait = |(sector, placed)| async move {
+            let wait = async {
+                while self.ledger_lacks(sector, placed).await? {
+                    sleep(self.profile.slot() / LOOKS_PER_TICK).await;
+                }
+                Ok(())
+            };
+            timeout(ASK_TIMEOUT, wait).await.unwrap_or(Err(NoAnswer::Timeout))
+        };
+        let latest = stream::iter(self.catalogue.latest_batches().await?);
+        Ok(latest.map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, wait).await?)
+    }
+
+    /// Once a quorum has a batch, so has every later one. A lane that has closed lacks none.
+    async fn ledger_lacks(&self, sector: SectorId, placed: PlacedBatch) -> Result<bool, NoAnswer> {
+        let (network, PlacedBatch { segment, batch }) = (&self.network, placed);
+        let found = network.ask_until(Committee::quorum, &Locate(sector), ASK_TIMEOUT).await?;
+        let Some(found) = found.filter(|it| it.open) else { return Ok(false) };
+        let question = BatchesOf { sector, segment };
+        let listed = network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
+        Ok(found.segments <= segment || listed.is_some_and(|it| !it.batches.contains(&batch)))
+    }
+
     /// Moves the bookmark without reading anything back. Every entry that the ledger now has in our
     /// sectors is from a save that has begun, so once those are over the catalogue has them all.
     pub(crate) async fn move_bookmark(&self) -> Result<(), CatchUpError> {
@@ -178,7 +206,8 @@ impl Recovery {
         for unclaimed in sectors.iter().filter(|sector| !claimed.contains_key(&sector.id)) {
             progress.held.remove(&unclaimed.id);
         }
-        self.saves.those_begun_are_over().await;
+        // Pieces are sent before their save begins. A backup must not be past one and lack its note.
+        tokio::join!(self.saves.those_begun_are_over(), self.archive.until_duplicates_are_noted());
         Ok(self.catalogue.move_bookmark(self.run, progress).await?)
     }
 

@@ -46,7 +46,6 @@ impl<'a> ReadBack<'a> {
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let unread = this.read_gap(&gap).await?;
-            catalogue.note_duplicates(this.recovery.take_duplicates()).await?;
             Ok(done(gap, unread).await?)
         };
         stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
@@ -86,13 +85,15 @@ impl<'a> ReadBack<'a> {
     async fn read_segment(&self, segment: Found) -> Result<Option<RecoverError>, Interrupted> {
         let _permit = self.segments.acquire().await;
         let (mut records, mut failure) = (Vec::new(), None);
-        for entry in self.recovery.entries(segment).await {
+        for entry in self.recovery.entries(segment.clone()).await {
             match entry {
                 Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
                 Err(error) => failure = Some(unless_general(error)?),
             }
         }
-        future::try_join_all(records).await?;
+        // Another copy may be read only in a later attempt, or by another gateway.
+        let noted = self.catalogue.note_duplicates(segment.seen_batches());
+        future::try_join(future::try_join_all(records), noted).await?;
         Ok(failure)
     }
 }
