@@ -4,12 +4,16 @@ use std::fs;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cheat::Payer;
 use client::Network;
 use futures::future::join_all;
+use protocol::calls::report::GetStatus;
 use protocol::calls::tails::BatchesOf;
 use protocol::calls::verifier::Parcel;
 use protocol::{Form, Profile, Receipt};
-use rig::{BUCKET, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some};
+use rig::{
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
@@ -67,6 +71,24 @@ async fn rebuild(rig: &Rig, files: &[(String, Bytes)]) -> Vec<Receipt> {
     }
     assert!(!s3.saw_incomplete());
     receipts
+}
+
+#[tokio::test]
+async fn the_status_shows_masked_bytes_as_soon_as_there_is_a_receipt() {
+    let rig = with_long_windows().await;
+    rig.gateways()[0].stop().await;
+    let payer = Payer::new(&rig).await;
+    let status = async || payer.network.ask(&GetStatus, PATIENCE).await.unwrap();
+    let sector = payer.open().await.unwrap();
+    for segment in 0..3 {
+        wait_for("every seal", async || status().await.masked_bytes == 0).await;
+        let terms = payer.open_lane(&sector, segment).await.unwrap();
+        let batch = payer.sign(&terms, None, 1);
+        payer.send(&terms, &batch).await.unwrap();
+        assert!(payer.has_receipt(&batch).await);
+        assert_ne!(status().await.masked_bytes, 0);
+        payer.complete(&sector, segment).await;
+    }
 }
 
 #[tokio::test]

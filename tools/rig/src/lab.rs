@@ -7,7 +7,6 @@ use client::Network;
 use client::s3::{Credentials, S3, S3Error};
 use daemon::lock;
 use gateway::{AccessKey, Tenants};
-use protocol::calls::question::Now;
 use protocol::calls::report::{NodeStatus, Status, Verdict};
 use protocol::{Credits, Receipt, Window};
 use tokio::process::Command;
@@ -128,11 +127,6 @@ impl Rig {
 
     /// Waits until every replica of everything is sealed.
     pub async fn wait_until_sealed(&self) {
-        // Receipts run ahead of the ledger by up to a slot.
-        let network = self.network();
-        let tick = async || network.ask(&Now, crate::PATIENCE).await.unwrap().tick;
-        let heard = tick().await.after(2);
-        wait_for("the last batches", async || tick().await >= heard).await;
         wait_for("every seal", async || self.status().await.masked_bytes == 0).await;
     }
 

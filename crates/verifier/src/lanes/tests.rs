@@ -244,6 +244,21 @@ fn a_batch_needs_three_commitments_for_a_lock_and_three_answers_for_a_receipt() 
 }
 
 #[test]
+fn it_knows_while_the_ledger_has_heard_of_none_of_its_receipts() {
+    let mut world = World::new();
+    let is_ahead = |world: &World| world.voters[0].is_ahead_of_empty_lanes(&world.ledger);
+    let first = world.locked(Chain::EMPTY, 1);
+    assert!(!is_ahead(&world));
+    world.open(&first, 0..3).unwrap();
+    world.restart();
+    assert!(is_ahead(&world));
+    world.vote(0..1);
+    let second = world.locked(first.chain, 2);
+    world.open(&second, 0..3).unwrap();
+    assert!(!is_ahead(&world));
+}
+
+#[test]
 fn only_the_owners_and_the_nodes_own_signatures_count() {
     let mut world = World::new();
     let (network, good) = (world.network(), world.batch(Chain::EMPTY, 1).signed);

@@ -129,6 +129,13 @@ impl Voter {
         self.lanes.get(&LaneId { sector, segment: placed.segment })?.saved(&placed.batch)
     }
 
+    /// Whether we give receipt shares in a lane, though every lane on this ledger is still empty.
+    pub fn is_ahead_of_empty_lanes(&self, ledger: &Ledger) -> bool {
+        let votes = |lane: &Lane| self.lanes.get(&lane.terms.id);
+        ledger.lanes().all(|lane| lane.chain.batches == 0)
+            && ledger.lanes().filter_map(votes).any(|votes| votes.certified().next().is_some())
+    }
+
     /// Follows the ledger, and returns the votes that are due. `new_id` draws a journal's id.
     pub fn poll_votes(
         &mut self,

@@ -15,6 +15,7 @@ use consensus::Class;
 use daemon::{Jobs, lock};
 use ledger::{Answers, Ledger};
 use net::Router;
+use proof::PAGE_BYTES;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::lanes::{EndOfLane, TermsOf};
@@ -25,14 +26,14 @@ use protocol::calls::question::{
 };
 use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
-    CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
+    CustodyOf, GetStatus, HistoryOf, RecentWindows, Status, StatusOf, VerdictsOf,
 };
 use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
 };
-use protocol::{Committee, PublicKey, Rejection, Release, Saved, Statement};
+use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -56,6 +57,8 @@ const BYTES_PER_SUBMIT: usize = 1024;
 const LEVEL_PAUSE: Duration = Duration::from_millis(50);
 /// The longest that a verifier that may have been left behind holds back an answer.
 const LONGEST_DEFERENCE: Duration = Duration::from_secs(1);
+/// How long a status waits for the ledger to hear of a lane's first batch.
+const LONGEST_REPORT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Desk {
     shared: Arc<Shared>,
@@ -129,7 +132,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<FateOf>)
         .route(bulky::<RolesOf>)
         .route(bulky::<WantedFrom>)
-        .route(bulky::<GetStatus>)
+        .route(status)
         .route(bulky::<NodeReleases>)
         .route(bulky::<VerdictsOf>)
         .route(bulky::<RecentWindows>)
@@ -245,6 +248,25 @@ async fn certify_fates(
 
 async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Parcel> {
     desk.wait_for(&desk.ration(caller), |_| desk.shared.parcels.take((caller, call))).await
+}
+
+/// Receipts run ahead of the ledger, but a status with no masked bytes must mean that all are sealed.
+/// Any f+1 verifiers include a signer of each receipt, who gives no such answer. A lane's first batch
+/// is reported at once, so it waits for that. If the ledger has halted, it counts one page.
+async fn status(desk: Arc<Desk>, caller: PublicKey, question: GetStatus) -> Option<Status> {
+    let is_ahead = |head: &Arc<Head>| {
+        desk.shared.lanes.step(|voter| voter.is_ahead_of_empty_lanes(&head.ledger))
+    };
+    let mut least_bytes = 0;
+    if desk.shared.head().is_some_and(|head| is_ahead(&head)) {
+        let ration = desk.ration(caller);
+        let heard = desk.wait_for(&ration, |head| (!is_ahead(head)).then_some(()));
+        if timeout(LONGEST_REPORT, heard).await != Ok(Some(())) {
+            least_bytes = (REPLICAS * PAGE_BYTES) as u64;
+        }
+    }
+    let status = bulky(desk, caller, question).await?;
+    Some(Status { masked_bytes: status.masked_bytes.max(least_bytes), ..status })
 }
 
 /// A question that takes a look-up or two, and is looked at again after each block.
