@@ -6,7 +6,7 @@ use client::Network;
 use futures::future::join_all;
 use proof::CHUNK_BYTES;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::lanes::MaskBatch;
+use protocol::calls::lanes::{LaneEnd, MaskBatch};
 use protocol::calls::node::{NodeError, Read};
 use protocol::calls::question::{BalanceOf, Now, Time};
 use protocol::calls::report::{HistoryOf, NodeStatus, StatusOf};
@@ -59,6 +59,15 @@ impl Scene {
 
     pub(crate) async fn open(&self) -> SectorInfo {
         wait_for_some("a sector", async || self.payer.open().await).await
+    }
+
+    /// Has all three nodes sign for a batch in a new sector. Says whether it gets a receipt or is kept.
+    async fn saves_a_signed_batch(&self, pages: u32) -> bool {
+        let terms = self.payer.open_lane(&self.open().await, 0).await.unwrap();
+        let batch = self.payer.sign(&terms, None, pages);
+        self.payer.send(&terms, &batch).await.unwrap();
+        self.payer.has_receipt(&batch).await
+            || self.payer.close_lane(terms.id).await != LaneEnd::Kept(Vec::new())
     }
 
     /// A batch that leaves its segment filling, and needs more of a pad than half of its labels.
@@ -225,8 +234,7 @@ async fn a_batch_that_a_node_faked_or_did_not_keep_is_in_no_certificate() {
     for kind in [Kind::Faker, Kind::Shirker] {
         scene.turn(1, kind).await;
         let before = scene.rig.status().await.nodes;
-        let sector = scene.open().await;
-        assert!(scene.payer.save_batch(&sector, 0, 12).await.is_none(), "{kind:?}");
+        assert!(!scene.saves_a_signed_batch(12).await, "{kind:?}");
         for (before, after) in before.iter().zip(scene.rig.status().await.nodes) {
             let forfeits = after.collateral < before.collateral;
             assert!(!forfeits || after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
@@ -244,6 +252,7 @@ async fn a_node_that_commits_to_some_false_pages_is_refused_or_fails_a_challenge
         let sectors = join_all((0..6).map(|_| scene.open())).await;
         join_all(sectors.iter().map(|it| scene.payer.save_batch(it, 0, 12))).await;
         let faults = scene.payer.network.ask(&FaultsOf(scene.nodes[0].id), PATIENCE).await.unwrap();
+        assert!(faults.iter().all(|(_, it)| it.overdue == 0), "a seal fell due first: {faults:?}");
         faults.iter().any(|(_, it)| it.unopened > 0)
     })
     .await;
@@ -440,8 +449,7 @@ async fn a_node_that_keeps_only_hints_of_its_pad_fails_a_challenge_of_its_tail()
 #[tokio::test]
 async fn another_nodes_pad_is_never_lent_and_masks_nothing_that_is_saved() {
     let scene = Scene::with(Kind::PadSharer, small_profile().window_slots).await;
-    let sector = scene.open().await;
-    assert!(scene.payer.save_batch(&sector, 0, 3).await.is_none());
+    assert!(!scene.saves_a_signed_batch(3).await);
 
     let (true_pads, staked) = (scene.tails(0).await.pads, scene.status(0).await.collateral);
     scene.turn(1, Kind::PadThief).await;
