@@ -183,6 +183,18 @@ async fn a_lane_that_is_flooded_with_single_pages_out_of_order_certifies_and_sea
 }
 
 #[tokio::test]
+async fn a_lane_whose_first_batch_went_to_only_one_node_closes_though_its_rent_is_paid() {
+    let scene = Scene::honest(small_profile().window_slots).await;
+    let payer = &scene.payer;
+    let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
+    payer.send_to(&terms, 0, &payer.sign(&terms, None, 1)).await.unwrap();
+    let is_closed = async || payer.try_open_lane(terms.id).await.is_err();
+    wait_for("the node to have the lane frozen", is_closed).await;
+    assert_eq!(payer.close_lane(terms.id).await, kept(&[]));
+    assert_only_these_were_ever_faulted(&scene.rig, &[]).await;
+}
+
+#[tokio::test]
 async fn hoarded_lanes_pay_for_scarce_pads_and_give_them_back_when_the_rent_runs_out() {
     let scene = Scene::on(protocol::Profile { max_pads: 6, ..small_profile() }).await;
     let (hoarder, other) = (&scene.payer, Payer::new(&scene.rig).await);

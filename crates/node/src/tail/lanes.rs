@@ -168,8 +168,19 @@ impl TailKeeper {
                 sleep(self.profile().slot() * REFREEZE_SLOTS).await;
             }
         };
+        // A first batch that only this node gets would take from its ration for the price of the rent.
+        let listing = tail.clone();
+        let end_if_never_listed = async {
+            _ = lane.until(|chain| !chain.headers.is_empty()).await;
+            sleep(self.profile().window() + self.profile().deadline()).await;
+            if listing.borrow().stage == Stage::Unused {
+                lane.end(NodeError::Invalid);
+            }
+            std::future::pending().await
+        };
         tokio::select! {
             _ = tail.wait_for(|it| !may_grow(it)) => {}
+            () = end_if_never_listed => {}
             () = freeze_once_ended => {}
         }
         lane.end(NodeError::Invalid);
