@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use protocol::calls::lanes::{SignedBatch, TermsOf};
 use protocol::calls::node::NodeError;
 use protocol::{
@@ -211,6 +212,22 @@ impl TailKeeper {
         Some(lanes[&id].clone())
             .filter(|it| it.terms.owner == caller)
             .ok_or(NodeError::Unauthorised)
+    }
+
+    /// Has up to so many unused lanes frozen, counting those that are being frozen already. Their
+    /// owners would otherwise keep the pads for as long as they paid the rent.
+    pub(super) fn give_up_unused_lanes(&self, count: usize) {
+        let lanes = self.lanes.borrow();
+        let is_unused = |lane: &&Arc<Lane>| {
+            !lane.is_used()
+                && self
+                    .masked
+                    .batches
+                    .in_segment(lane.replica().id, lane.terms.id.segment)
+                    .is_empty()
+        };
+        let unused = lanes.values().filter(is_unused).sorted_by_key(|it| it.check_open().is_ok());
+        unused.take(count).for_each(|lane| lane.end(NodeError::NoPad));
     }
 
     /// Whether this key owns one of the node's lanes.

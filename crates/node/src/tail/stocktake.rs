@@ -79,6 +79,12 @@ impl Stocktake {
         chores.into_iter().filter(|(key, _)| !self.under_way.contains_key(key)).collect()
     }
 
+    /// How many pads must come back before the node can be within its limit.
+    pub(super) fn lent_beyond_the_limit(&self) -> usize {
+        let listed = self.ledger.iter().flat_map(|(listed, _)| listed);
+        listed.filter(|pad| pad.state == PadState::Lent).count().saturating_sub(self.limit)
+    }
+
     fn for_listed(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
         let mut withdrawals = 0..self.outdated_to_withdraw(listed, seal);
         let lent = listed.iter().filter(|pad| pad.state == PadState::Lent).count();

@@ -50,6 +50,9 @@ impl TailKeeper {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
             }
+            if let surplus @ 1.. = stocktake.lent_beyond_the_limit() {
+                self.give_up_unused_lanes(surplus);
+            }
             short_since = self.is_short_of_pads().then(|| short_since.unwrap_or_else(Instant::now));
             if let Some(since) = short_since {
                 self.hurry_unless_filling(since);
