@@ -296,3 +296,19 @@ fn a_flood_of_single_pages_is_prepaid_and_comes_256_at_a_time() {
     assert_eq!(world.balance(&treasury()) - before, profile().batch_fee().times(pages - 1));
     world.ledger.assert_invariants();
 }
+
+#[test]
+fn a_sector_can_be_renewed_before_the_ledger_hears_of_its_first_receipt() {
+    let (mut world, lane) = unused_lane(3);
+    let (sector, ends) = (lane.sector, world.sector(lane.sector).ends.after(5));
+    let paid = world.must(&payer(), Action::Renew { sector, ends });
+    assert_eq!(paid, Effect::Paid(profile().price(1, 5)));
+    let mut unused = world.clone();
+    unused.must(&payer(), Action::Freeze(lane));
+    unused.give_tips();
+    assert_eq!(unused.status().escrow, Credits::ZERO);
+
+    world.vote(0, Vote::Advance(lane, ahead(&world, lane, 1)));
+    assert_eq!(world.sector(sector).ends, ends);
+    world.ledger.assert_invariants();
+}
