@@ -56,8 +56,8 @@ impl Anchor {
         self.membership.era.output.0.public()
     }
 
-    /// Moves past the next block. If `is_held`, a dealer's log that would end the era is ignored,
-    /// and its dealer proposes it again.
+    /// Moves past the next block. Once enough dealers' logs are in, the era ends with the first
+    /// block that is not held, so no dealer can stall a handover that has become due.
     pub(crate) fn advance(
         &mut self,
         block: &Digested<Proposal>,
@@ -71,18 +71,14 @@ impl Anchor {
         if self.membership.change.is_some()
             && let Ok(Wire(log)) = codec::decode(&proposal.dealer_log)
         {
-            let mut next = Membership::clone(&self.membership);
-            next.record(log, self.height);
-            if is_held && next.change.is_none() {
-                return Ok(Handover::Held);
-            }
-            self.membership = next.into();
+            Arc::make_mut(&mut self.membership).record(log);
         }
-        let era = &self.membership.era;
-        if era.base != self.height {
-            return Ok(Handover::None);
+        let Some(output) = self.membership.outcome() else { return Ok(Handover::None) };
+        if is_held {
+            return Ok(Handover::Held);
         }
-        (self.digest, self.view) = (era.root_digest().0, 0);
+        Arc::make_mut(&mut self.membership).hand_over(output, self.height);
+        (self.digest, self.view) = (self.membership.era.root_digest().0, 0);
         Ok(Handover::Done)
     }
 }

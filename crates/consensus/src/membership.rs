@@ -119,9 +119,8 @@ impl Membership {
         Ok(())
     }
 
-    /// Takes in a dealer's log from the block at `height`. If it is the last one needed, the era
-    /// ends with that block.
-    pub(crate) fn record(&mut self, log: SignedLog, height: u64) {
+    /// Takes in a dealer's log from a finalized block.
+    pub(crate) fn record(&mut self, log: SignedLog) {
         let Some(change) = &mut self.change else { return };
         let Ok(round) = change.info() else { return };
         let Some(dealer) = dealing::dealer_of(&round, &log).map(Wire) else { return };
@@ -130,15 +129,19 @@ impl Membership {
         }
         change.dealers.push(dealer);
         change.logs.push(Wire(log));
-        if let Some(output) = dealing::outcome(&round, &change.logs) {
-            self.era = Era {
-                number: self.era.number + 1,
-                lineage: self.era.lineage,
-                base: height,
-                output: Wire(output),
-            };
-            self.origin = self.change.take();
-        }
+    }
+
+    /// The next committee's sharing, once enough sound logs are in.
+    pub(crate) fn outcome(&self) -> Option<Output> {
+        let change = self.change.as_ref().filter(|it| it.logs.len() >= self.era.quorum())?;
+        dealing::outcome(&change.info().ok()?, &change.logs)
+    }
+
+    /// Ends the era with the block at `height`.
+    pub(crate) fn hand_over(&mut self, output: Output, height: u64) {
+        let Era { number, lineage, .. } = self.era;
+        self.era = Era { number: number + 1, lineage, base: height, output: Wire(output) };
+        self.origin = self.change.take();
     }
 
     /// The era that handed over to this one, if this chain continues its blocks.
@@ -197,12 +200,13 @@ mod tests {
             }
             dealer.finalize::<N3f1>()
         };
-        for (height, log) in [log(0, 4), log(1, 4), log(1, 4), log(2, 3)].into_iter().enumerate() {
-            membership.record(log, height as u64 + 1);
-            assert_eq!(membership.era.number, 0);
+        for log in [log(0, 4), log(1, 4), log(1, 4), log(2, 3)] {
+            membership.record(log);
+            assert!(membership.outcome().is_none());
         }
         let network = membership.era.network();
-        membership.record(log(3, 4), 9);
+        membership.record(log(3, 4));
+        membership.hand_over(membership.outcome().unwrap(), 9);
         assert_eq!((membership.era.number, membership.era.base), (1, 9));
         assert_eq!(membership.era.network(), network);
     }

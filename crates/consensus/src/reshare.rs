@@ -2,7 +2,7 @@
 //!
 //! Every member of the old committee deals from its share. A player saves a deal before it
 //! acknowledges it. A dealer whom all players have answered puts its log in the next block that it
-//! proposes, and the block with the 2f+1st sound log ends the era.
+//! proposes, and the block with the 2f+1st sound log ends the era, unless the application holds it.
 
 use bytes::Bytes;
 use commonware_codec::Encode;
@@ -153,15 +153,16 @@ mod tests {
         membership.name(&Vec::from_iter(keys.iter().map(member))).unwrap();
         let info = membership.change.as_ref().unwrap().info().unwrap();
         let mut players = signers.each_ref().map(|me| Player::new(&info, me, Vec::new()));
-        for (height, me) in (1..).zip(&signers[1..]) {
+        for me in &signers[1..] {
             let share = shares.get_value(&me.public_key()).cloned();
             let mut dealer = Dealer::new(&info, me, rand::random(), share).unwrap();
             for (player, to) in players.iter_mut().zip(signers.iter().map(Signer::public_key)) {
                 let ack = player.accept(&me.public_key(), dealer.unanswered()[&to].clone());
                 dealer.acknowledged(to, ack.unwrap());
             }
-            membership.record(dealer.log().unwrap().clone(), height);
+            membership.record(dealer.log().unwrap().clone());
         }
+        membership.hand_over(membership.outcome().unwrap(), 3);
         assert_eq!(membership.era.number, 1);
 
         let folder = tempfile::tempdir().unwrap();

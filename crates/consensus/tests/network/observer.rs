@@ -10,6 +10,8 @@ use consensus::{Anchor, Block, Blocks, Error, Member};
 use tokio::sync::{oneshot, watch};
 
 const NAME_COMMITTEE: &[u8] = b"committee ";
+pub(crate) static HOLD: Bytes = Bytes::from_static(b"hold the handover");
+pub(crate) static RELEASE: Bytes = Bytes::from_static(b"release the handover");
 
 /// Never the same bytes twice, or an earlier naming would pass for this one's delivery.
 pub(crate) fn name_committee(members: &[Member]) -> Bytes {
@@ -72,6 +74,11 @@ pub(crate) async fn follow(
                 {
                     let (members, _nonce): (_, u64) = codec::decode(named).unwrap();
                     blocks.change_committee(members).unwrap();
+                }
+                if let Some(order) =
+                    block.transactions.iter().rfind(|&it| *it == HOLD || *it == RELEASE)
+                {
+                    blocks.hold_handover(*order == HOLD);
                 }
                 history.check(&block, blocks.anchor());
                 seen.send_replace(Seen::of(&blocks));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use consensus::Class;
 
 use crate::cluster::{Cluster, list, random_bytes};
-use crate::observer::name_committee;
+use crate::observer::{HOLD, RELEASE, name_committee};
 
 const NEWCOMER: usize = 4;
 
@@ -198,4 +198,31 @@ async fn a_member_that_never_sees_the_handover_finds_its_new_share_from_a_snapsh
     assert!(cluster.can_sign(&[2, 1, NEWCOMER]));
     cluster.stop([0]).await;
     cluster.order_one(&[2, 1, NEWCOMER]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_handover_that_was_held_needs_nothing_more_from_the_dealers() {
+    let mut cluster = Cluster::of_four().await;
+    cluster.stop([3]).await;
+    cluster.handle(0).submit(Class::Verifier, HOLD.clone()).unwrap();
+    cluster.delivered(&HOLD, &[0, 1, 2]).await;
+    let named = name(&cluster, &[0, 1, 2, NEWCOMER], 0).await;
+    // The newcomer starts after the order to hold, so it must take no block.
+    cluster.hold(NEWCOMER, true);
+    cluster.start(NEWCOMER, named).await;
+    let is_due = || cluster.history.lock().unwrap().blocks.values().any(|it| it.0.is_handover_due);
+    cluster.until("the handover is due", is_due).await;
+    cluster.order_one(&[0, 1, 2]).await;
+
+    // Without the newcomer, no dealer that restarts can make its log again.
+    cluster.stop([0, 1, 2, NEWCOMER]).await;
+    for verifier in 0..3 {
+        cluster.start(verifier, 0).await;
+    }
+    cluster.order_one(&[0, 1, 2]).await;
+    assert!(handovers(&cluster).is_empty());
+    cluster.handle(0).submit(Class::Verifier, RELEASE.clone()).unwrap();
+    let released = cluster.delivered(&RELEASE, &[0]).await;
+    assert_eq!(handover(&cluster, 0, &[0, 1, 2]).await, released + 1);
+    assert!(cluster.can_sign(&[0, 1, 2]));
 }
