@@ -86,6 +86,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ShowLock>,
     question::<TermsOf>,
     question::<EndOfLane>,
+    question::<StrandedAt>,
     call::<SealSoon>,
     call::<FetchPad>,
     certify_batch,

@@ -109,6 +109,11 @@ fn actions(
     let genuine = world.locked(lane, &batches);
     let invented = LockedBatches { first: count, batches, lock: world.beacon(round) };
     let locked = genuine.unwrap_or(invented);
+    let stored = Vec::from_iter(locked.batches.iter().map(|it| StoredBatch {
+        batch: it.batch,
+        commitment: it.commitments[0],
+        is_unopened: first > 0,
+    }));
     let journal = Vote::Journal { id: end.into(), replaces: (first > 0).then_some(first.into()) };
     let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
@@ -160,6 +165,9 @@ fn actions(
         (payer(), Action::RetiredCompletion),
         (payer(), Action::OpenLane { lane, lease: (end > 0).then_some(lease) }),
         (payer(), Action::Freeze(lane)),
+        (own.clone(), Action::ListStored { lane, batches: stored }),
+        (treasury(), Action::CloseStranded(sector)),
+        (voter.clone(), Action::Vote(Vote::FalseCopy(lane, small[0] % 4))),
         (voter.clone(), Action::Vote(Vote::Advance(lane, locked.clone()))),
         (voter.clone(), Action::Vote(Vote::Tip(lane, (count > 0).then_some(locked)))),
         (voter.clone(), Action::Vote(journal)),

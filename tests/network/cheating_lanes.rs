@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, Scene, placed};
 
-fn kept(calls: &[&MaskBatch]) -> LaneEnd {
+pub(crate) fn kept(calls: &[&MaskBatch]) -> LaneEnd {
     LaneEnd::Kept(calls.iter().map(|it| placed(it).batch).collect())
 }
 
@@ -122,7 +122,7 @@ async fn signatures_save_nothing_when_they_are_replayed_stolen_or_for_a_closed_s
 }
 
 /// Signs for a lane's first or second batch with the nodes' own keys, given what they signed first.
-fn signed_by_all(
+pub(crate) fn signed_by_all(
     scene: &Scene,
     call: &MaskBatch,
     firsts: &[Signed<Committed>],

@@ -235,9 +235,11 @@ async fn a_batch_that_a_node_faked_or_did_not_keep_is_in_no_certificate() {
         scene.turn(1, kind).await;
         let before = scene.rig.status().await.nodes;
         assert!(!scene.saves_a_signed_batch(12).await, "{kind:?}");
+        // Every verifier has then applied the votes that came before the lane's close.
+        scene.rig.wait_for_windows(0).await;
         for (before, after) in before.iter().zip(scene.rig.status().await.nodes) {
-            let forfeits = after.collateral < before.collateral;
-            assert!(!forfeits || after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
+            let forfeits = kind == Kind::Faker && after.id == scene.nodes[0].id;
+            assert_eq!(after.collateral < before.collateral, forfeits, "{kind:?}: {after:?}");
         }
     }
     scene.rig.wait_for_windows(1).await;

@@ -5,8 +5,13 @@ use std::fs;
 use bytes::Bytes;
 use cheat::{Treachery, corrupt};
 use futures::future::join_all;
-use rig::{BUCKET, Process, Rig, random_bytes, wait_for};
+use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
+use protocol::{Action, LaneTerms};
+use rig::{BUCKET, PATIENCE, Process, Rig, random_bytes, wait_for};
 
+use crate::cheating_lanes::{is_locked, kept, signed_by_all};
+use crate::cheating_nodes::assert_only_these_were_ever_faulted;
+use crate::cheating_tails::{LONG_WINDOW_SLOTS, Scene, placed};
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
 use crate::verifiers::wait_until_it_answers;
@@ -98,4 +103,103 @@ async fn an_empty_tip_hides_no_receipt() {
 #[tokio::test]
 async fn bad_shares_and_an_invented_tip_change_nothing() {
     receipts_stand_against(Treachery::Equivocates).await;
+}
+
+/// A new lane, and its first batch, which has a receipt.
+async fn lane_with_a_receipt(scene: &Scene) -> (LaneTerms, MaskBatch) {
+    let payer = &scene.payer;
+    let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
+    let first = payer.sign(&terms, None, 2);
+    payer.send(&terms, &first).await.unwrap();
+    assert!(payer.has_receipt(&first).await);
+    (terms, first)
+}
+
+#[tokio::test]
+async fn verifiers_that_are_all_killed_sign_the_same_receipt_again_and_no_fork() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (payer, verifiers) = (&scene.payer, scene.rig.verifiers());
+    let (terms, first) = lane_with_a_receipt(&scene).await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    let commits = payer.send(&terms, &first).await.unwrap();
+    join_all(verifiers.iter().map(Process::restart)).await;
+    join_all(verifiers.iter().map(|it| wait_until_it_answers(&scene.rig, it))).await;
+    let fork = payer.sign(&terms, None, 2);
+    assert!(!is_locked(payer, &terms, &fork, signed_by_all(&scene, &fork, &commits)).await);
+    let certify = || payer.network.certify_batch(terms.id.sector, placed(&first));
+    certify().await.unwrap();
+    // If the one that goes was needed, the certificate comes with the seal.
+    scene.rig.replace_verifier(&verifiers[0]).await;
+    wait_for("a certificate after the handover", async || certify().await.is_ok()).await;
+    assert_eq!(payer.close_lane(terms.id).await, kept(&[&first]));
+}
+
+#[tokio::test]
+async fn a_lane_waits_for_a_verifier_that_is_cut_off_while_a_liar_withholds_its_tip() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (rig, network, verifiers) = (&scene.rig, &scene.payer.network, scene.rig.verifiers());
+    corrupt(&verifiers[0], Treachery::WithholdsTips, &[]).await;
+    let (terms, first) = lane_with_a_receipt(&scene).await;
+    verifiers[1].pause();
+    network.submit(Action::Freeze(terms.id)).await.unwrap();
+    assert!(network.ask(&EndOfLane(terms.id), rig.profile().window()).await.is_err());
+    verifiers[1].resume();
+    assert_eq!(scene.payer.close_lane(terms.id).await, kept(&[&first]));
+    rig.wait_until_sealed().await;
+    rig.wait_for_windows(0).await;
+    assert_only_these_were_ever_faulted(rig, &[]).await;
+}
+
+/// Destroys every journal. Meanwhile all of a lane's nodes get a second batch, and the first of them
+/// gets a third. Returns the first two.
+async fn strand(scene: &Scene, restarts_the_node: bool) -> (LaneTerms, [MaskBatch; 2]) {
+    let (payer, verifiers) = (&scene.payer, scene.rig.verifiers());
+    let (terms, first) = lane_with_a_receipt(scene).await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    let second = payer.sign(&terms, Some(&first), 2);
+    payer.send(&terms, &second).await.unwrap();
+    payer.send_to(&terms, 0, &payer.sign(&terms, Some(&second), 2)).await.unwrap();
+    verifiers.iter().for_each(|it| fs::remove_file(it.file(JOURNAL[0])).unwrap());
+    let node = restarts_the_node.then(|| scene.rig.process(&terms.nodes[0].peer.key));
+    join_all(node.iter().map(Process::kill)).await;
+    join_all(verifiers.iter().chain(&node).map(Process::restart)).await;
+    (terms, [first, second])
+}
+
+#[tokio::test]
+async fn a_lane_closes_and_is_certified_again_when_every_journal_is_lost() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (terms, batches) = strand(&scene, false).await;
+    assert_eq!(scene.payer.close_lane(terms.id).await, kept(&batches.each_ref()));
+    scene.rig.wait_until_sealed().await;
+    for batch in &batches {
+        scene.payer.network.certify_batch(terms.id.sector, placed(batch)).await.unwrap();
+    }
+    scene.rig.wait_for_windows(0).await;
+    assert_only_these_were_ever_faulted(&scene.rig, &[]).await;
+}
+
+#[tokio::test]
+async fn a_disputed_lane_holds_up_no_handover_and_the_treasury_closes_it() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (rig, (terms, batches)) = (&scene.rig, strand(&scene, true).await);
+    let has_listed = |node: &Process| node.log().contains("a lane is stranded");
+    wait_for("the nodes' lists", async || rig.nodes().iter().all(has_listed)).await;
+    rig.replace_verifier(&rig.verifiers()[0]).await;
+    assert!(scene.payer.network.ask(&StrandedAt(terms.id), PATIENCE).await.unwrap().is_some());
+    rig.cli(["treasury", "close-lane", &terms.id.sector.to_string()]).await.ok();
+    assert_eq!(scene.payer.close_lane(terms.id).await, kept(&batches.each_ref()));
+}
+
+#[tokio::test]
+async fn receipts_stand_when_one_verifier_is_gone_for_good_and_another_loses_its_journal() {
+    let rig = three_nodes().start().await;
+    let (verifiers, files) = (rig.verifiers(), save_some(&rig, "before").await);
+    join_all(verifiers[..2].iter().map(Process::kill)).await;
+    fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
+    verifiers[0].restart().await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    rig.replace_verifier(&verifiers[1]).await;
+    assert_a_rebuild_finds(&rig, &files).await;
+    save_some(&rig, "after").await;
 }

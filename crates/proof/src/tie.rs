@@ -46,6 +46,18 @@ impl Tie {
         layout: &Layout,
         leaf: u64,
     ) -> Result<(), Error> {
+        ensure(self.is_of_batch(opening, commitment, layout, leaf)?, Error::Mismatch)
+    }
+
+    /// Whether a chunk that is committed to unmasks to the batch's. A damaged copy or pad gives an
+    /// error instead, so `false` comes only from a node that has made up its copy or its opening.
+    pub fn is_of_batch(
+        &self,
+        opening: &Opening,
+        commitment: &Commitment,
+        layout: &Layout,
+        leaf: u64,
+    ) -> Result<bool, Error> {
         let batch = self.mask.batch;
         let path = opening.without_tie(batch.pages);
         path.verify(commitment, &Layout::PAGE, batch.pages, leaf)?;
@@ -63,7 +75,9 @@ impl Tie {
         pad_proof.verify(&self.pad_root, layout.segment_bytes(), in_pad, &pad)?;
         let mut plaintext = Vec::from(masked);
         self.mask.remove_at(chunk, &pad, &mut plaintext)?;
-        batch_proof.verify(&batch.hash, batch.size_bytes(), chunk..chunk + 1, &plaintext)
+        Ok(batch_proof
+            .verify(&batch.hash, batch.size_bytes(), chunk..chunk + 1, &plaintext)
+            .is_ok())
     }
 }
 

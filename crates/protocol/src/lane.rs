@@ -274,3 +274,14 @@ impl LockedBatches {
         self.first.saturating_add(self.batches.len() as u32)
     }
 }
+
+/// A batch that one node of a stranded lane has on its disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredBatch {
+    /// Its place and its hash.
+    pub batch: Batch,
+    /// That of this node's copy.
+    pub commitment: Commitment,
+    /// Whether the node is certain that it answered no first challenge, which a receipt needs.
+    pub is_unopened: bool,
+}

@@ -42,7 +42,7 @@ pub use ids::{LeaseId, NodeId, PadId, ReplicaId, RoundId, SectorId, Tick, Window
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use lane::{
     BatchHeader, Chain, ChainHash, Committed, LaneBatch, LaneId, LaneNode, LaneTerms, Locked,
-    LockedBatches, MAX_BATCHES_AHEAD,
+    LockedBatches, MAX_BATCHES_AHEAD, StoredBatch,
 };
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};

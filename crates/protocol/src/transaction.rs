@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Credits, LaneId, LeaseId, PadId, PublicKey, Release, ReplicaId, SectorId, SegmentSet, Signed,
-    Statement, Tick, Verifier, Vote, Window,
+    Statement, StoredBatch, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -146,6 +146,11 @@ pub enum Action {
     OpenLane { lane: LaneId, lease: Option<LeaseId> },
     /// A lane's owner, or one of its nodes, has it closed. Freezing it again changes nothing.
     Freeze(LaneId),
+    /// A node of a stranded lane lists the batches that it holds beyond the ledger's, up to
+    /// [`crate::MAX_BATCHES_AHEAD`]. Its first list stands.
+    ListStored { lane: LaneId, batches: Vec<StoredBatch> },
+    /// The treasury closes a sector's stranded lane on the batches that two of its nodes list.
+    CloseStranded(SectorId),
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -49,6 +49,8 @@ pub enum Vote {
         /// The id that the ledger shows, so that an old vote cannot be replayed.
         replaces: Option<u64>,
     },
+    /// The node in this seat of a lane has itself shown that it committed to a false copy of a batch.
+    FalseCopy(LaneId, u8),
 }
 
 /// How a node fell short in a round.

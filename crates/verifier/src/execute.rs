@@ -200,6 +200,7 @@ async fn execute(
 ) -> Result<Infallible, Error> {
     let mut publisher = Publisher::new(shared, handle, &ledger, blocks, due)?;
     let mut announcements = handle.announcements();
+    blocks.hold_handover(ledger.needs_committee());
     loop {
         for (&peer, &theirs) in announcements.borrow_and_update().iter() {
             publisher.agreement.hear(peer, theirs);
@@ -209,7 +210,6 @@ async fn execute(
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);
 
-        blocks.hold_handover(ledger.lanes().next().is_some());
         let block = tokio::select! {
             biased;
             block = blocks.next() => block?,
@@ -259,6 +259,7 @@ pub(crate) async fn apply(
         blocks.offer_again();
     }
     follow_committee(named_before.as_ref(), ledger.next_committee(), blocks);
+    blocks.hold_handover(ledger.needs_committee());
     ledger
 }
 

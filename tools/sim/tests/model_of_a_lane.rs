@@ -3,6 +3,8 @@
 //! The owner and the nodes sign every batch of a tree that forks twice. The liar gives its share for
 //! everything, so two honest shares make a certificate. Any message may come late or never.
 //! Consensus and cryptography are assumed, and money, pads and repair are left out.
+//!
+//! With `Stranding`, any number of journals are lost, and one of the three nodes is honest.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -47,6 +49,8 @@ enum With {
     Deadlines,
     /// The liar may fall silent, and the lane must still close.
     Silence,
+    /// A lane that can get no more tips closes on its nodes' lists.
+    Stranding,
 
     OneVote,
     AllFourTips,
@@ -63,6 +67,10 @@ enum With {
     DeadlineAfterRestart,
     VotesWithoutJournal,
     HandoverWhileOpen,
+    NoHonestNode,
+    ListsBeforeStranding,
+    ForgottenOpenings,
+    TwoListsDecide,
 }
 use With::*;
 
@@ -96,6 +104,10 @@ struct State {
     restarts: u8,
     has_lost_a_journal: bool,
     is_liar_silent: bool,
+    /// The honest node's chain, the longest part that it may have opened, and its list of the two.
+    held: Batch,
+    opened: Batch,
+    list: Option<(Batch, Batch)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -111,6 +123,11 @@ enum Step {
     Freeze,
     TimeOut,
     FallSilent,
+    Store(Batch),
+    RestartNode,
+    SendList,
+    /// The two lying nodes list this chain.
+    CloseOnLists(Batch),
 }
 
 struct Rules(Vec<With>);
@@ -118,6 +135,12 @@ struct Rules(Vec<With>);
 impl State {
     fn count(&self, is_wanted: impl Fn(&Verifier) -> bool) -> usize {
         self.verifiers.iter().filter(|it| is_wanted(it)).count()
+    }
+
+    /// The liar may have been named for replacement, so its tip is not awaited.
+    fn is_stranded(&self) -> bool {
+        let honest = &self.verifiers[..HONEST];
+        self.has_lost_a_journal && honest.iter().all(|it| it.is_counted || it.is_excluded)
     }
 
     fn receipts(&self) -> impl Iterator<Item = Batch> {
@@ -142,7 +165,8 @@ impl Rules {
             Step::Lock(seat, batch) => {
                 let Verifier { locked, is_frozen, is_excluded, .. } = all[seat];
                 let extends = includes(batch, locked) || self.with(LocksOnAnyFork);
-                !is_frozen && !is_excluded && extends && length(batch) > length(locked)
+                let is_signed = !self.with(Stranding) || includes(state.held, batch);
+                is_signed && !is_frozen && !is_excluded && extends && length(batch) > length(locked)
             }
             Step::Sign(seat, batch) => {
                 let it = all[seat];
@@ -167,6 +191,7 @@ impl Rules {
                 is_sent && state.is_frozen && !state.is_closed && !all[seat].is_counted
             }
             Step::Restart(_) => self.with(Restarts) && state.restarts < 2,
+            Step::LoseJournal(seat) if self.with(Stranding) => !all[seat].is_excluded,
             Step::LoseJournal(_) => self.with(LostJournal) && !state.has_lost_a_journal,
             Step::Replace(_) => {
                 self.with(Replacement)
@@ -181,6 +206,18 @@ impl Rules {
             Step::Freeze => !state.is_frozen && !state.is_closed,
             Step::TimeOut => self.with(CloseByTimeout) && !state.is_closed,
             Step::FallSilent => self.with(Silence) && !state.is_liar_silent,
+            Step::Store(batch) => self.with(Stranding) && PARENTS[usize::from(batch)] == state.held,
+            Step::RestartNode => state.opened != state.held,
+            Step::SendList => {
+                let is_asked = state.is_stranded() || self.with(ListsBeforeStranding);
+                self.with(Stranding) && is_asked && state.list.is_none()
+            }
+            Step::CloseOnLists(batch) => state.list.is_some_and(|(held, opened)| {
+                let is_undisputed = length(opened) <= length(batch).max(length(state.kept));
+                let is_agreed =
+                    includes(held, batch) && (is_undisputed || self.with(TwoListsDecide));
+                state.is_stranded() && !state.is_closed && (is_agreed || self.with(NoHonestNode))
+            }),
         }
     }
 
@@ -190,6 +227,9 @@ impl Rules {
         it.receipt_shares.add(batch);
         if it.timing_early.has(batch) {
             state.timed_soundly.add(batch);
+        }
+        if self.with(Stranding) && length(batch) > length(state.opened) {
+            state.opened = batch;
         }
     }
 
@@ -222,7 +262,8 @@ impl Model for Rules {
             (0..BATCHES.end).for_each(|batch| offer(Step::CountTip(seat, batch)));
         }
         BATCHES
-            .map(Step::Advance)
+            .flat_map(|it| [Step::Advance(it), Step::Store(it), Step::CloseOnLists(it)])
+            .chain([Step::RestartNode, Step::SendList, Step::CloseOnLists(0)])
             .chain([Step::Freeze, Step::TimeOut, Step::FallSilent])
             .for_each(offer);
     }
@@ -277,6 +318,15 @@ impl Model for Rules {
             Step::Freeze => state.is_frozen = true,
             Step::TimeOut => state.is_closed = true,
             Step::FallSilent => state.is_liar_silent = true,
+            Step::Store(batch) => state.held = batch,
+            Step::RestartNode => {
+                state.opened = state.held * u8::from(!self.with(ForgottenOpenings))
+            }
+            Step::SendList => state.list = Some((state.held, state.opened)),
+            Step::CloseOnLists(batch) => {
+                self.take(&mut state, batch);
+                state.is_closed = true;
+            }
         }
         state.verifiers[..HONEST].sort_unstable();
         Some(state)
@@ -337,6 +387,14 @@ fn no_restart_gains_a_node_time() {
 fn a_silent_liar_keeps_a_lane_open_only_together_with_a_lost_journal() {
     search(&[Restarts, Silence]).assert_properties();
     search(&[LostJournal, Silence]).assert_any_discovery("an unclosed lane can go on");
+}
+
+#[test]
+fn one_honest_node_keeps_every_receipt_however_many_journals_are_lost() {
+    search(&[Stranding]).assert_properties();
+    for broken in [NoHonestNode, ListsBeforeStranding, ForgottenOpenings, TwoListsDecide] {
+        assert!(fails(&[Stranding, broken]), "{broken:?}");
+    }
 }
 
 #[test]

@@ -60,6 +60,7 @@ fn no_attack_on_a_lane_contradicts_a_receipt_or_gets_one_unearned() {
         "a receipt ahead of the ledger",
         "a receipt made after the close",
         "a batch kept without a receipt",
+        "a new committee",
     ];
     assert!(wanted.iter().all(|state| reached.contains(state)), "{reached:?}");
 }

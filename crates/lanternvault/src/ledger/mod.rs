@@ -81,6 +81,8 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (KeyInUse, RegisterNode { .. }) => "`node status` shows the node that has it",
         (KeyInUse, _) => "make another with `lanternvault key new`",
         (Busy, ReplaceVerifier { .. }) => "or `treasury cancel-replacement` first",
+        (Busy, CloseStranded(_)) => "its nodes have a window to list their batches",
+        (NotFound, CloseStranded(_)) => "that sector has no stranded lane",
         (NotFound, CancelReplacement) => "no replacement is under way",
         (NotFound, Renew { .. }) => "its term may be over",
         (NotFound, _) => "`lanternvault status` lists the nodes and the verifiers",

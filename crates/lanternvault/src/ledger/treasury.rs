@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use client::Network;
-use protocol::{Action, Credits, Peer, PublicKey, TrafficClass, Verifier};
+use protocol::{Action, Credits, Peer, PublicKey, SectorId, TrafficClass, Verifier};
 use tokio::time::sleep;
 
 use super::act;
@@ -54,6 +54,15 @@ pub(crate) enum Treasury {
         /// The node's public key.
         #[arg(value_parser = values::public_key)]
         node: PublicKey,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Close a stranded lane whose nodes disagree, after too many verifiers have lost their journals.
+    /// It keeps the batches that two nodes hold. One that only a single node holds is dropped, even if
+    /// it has a receipt, so first start any of the nodes that is down.
+    CloseLane {
+        /// The sector that its nodes' logs call stranded.
+        sector: u64,
         #[command(flatten)]
         signer: Signer,
     },
@@ -121,6 +130,10 @@ impl Treasury {
             Self::Evict { node, signer } => {
                 let done = "evicted: `status` lists the node until its collateral is settled";
                 act(&signer.connect()?, Action::Evict { node }, done, out).await
+            }
+            Self::CloseLane { sector, signer } => {
+                let action = Action::CloseStranded(SectorId(sector));
+                act(&signer.connect()?, action, "the lane is closed", out).await
             }
             Self::Rotate { successor, signer } => {
                 let done = format!("{successor} takes over once it runs `treasury accept`");

@@ -1,6 +1,6 @@
 //! Answers about lanes.
 
-use protocol::calls::lanes::{EndOfLane, LaneEnd, TermsOf};
+use protocol::calls::lanes::{EndOfLane, LaneEnd, StrandedAt, TermsOf};
 use protocol::{LaneBatch, LaneId, LaneTerms, PublicKey};
 
 use super::Answers;
@@ -56,5 +56,11 @@ impl Answers<EndOfLane> for Ledger {
             batches if batches.is_empty() && had_batches => LaneEnd::Forgotten,
             batches => LaneEnd::Kept(batches),
         })
+    }
+}
+
+impl Answers<StrandedAt> for Ledger {
+    fn answer(&self, &StrandedAt(id): &StrandedAt) -> Option<Option<u32>> {
+        Some(self.lane(id).filter(|it| it.stranded.is_some()).map(|it| it.chain.end_page))
     }
 }

@@ -46,7 +46,12 @@ impl Ledger {
         assert!(self.tables.open.contains(sector_id), "{id:?} is in a closed sector");
         assert_eq!(sector.segments, segment + u32::from(is_used), "{id:?} is not the last segment");
         assert_eq!(self.filling(sector_id), is_used.then_some(segment), "{id:?} may be sealed");
-        assert_eq!(lane.terms.committee, *self.committee(), "{id:?} outlived its committee");
+        let takes_no_tip =
+            lane.stranded.is_some() && lane.excluded.len() == self.committee().verifiers.len();
+        assert!(
+            lane.terms.committee == *self.committee() || takes_no_tip,
+            "{id:?} outlived its committee"
+        );
         let nodes = sector.seats.map(|seat| self.tables.nodes[seat.node()].key);
         assert_eq!(lane.terms.nodes.each_ref().map(|it| it.peer.key), nodes, "nodes of {id:?}");
 

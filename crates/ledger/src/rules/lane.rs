@@ -6,13 +6,14 @@
 //! ```
 //!
 //! Until the close, receipts may exist that the ledger has not heard of. So whatever needs the
-//! segment's final contents freezes the lane and waits, and no timeout closes it.
+//! segment's final contents freezes the lane and waits, and no timeout closes it. One that can no
+//! longer get its tips closes by the rules in `stranded.rs`.
 
 use std::collections::BTreeSet;
 
 use protocol::{
-    Chain, LaneId, LaneNode, LaneTerms, LeaseId, Locked, LockedBatches, MAX_BATCHES_AHEAD,
-    PublicKey, Rejection, SectorId,
+    Chain, LaneBatch, LaneId, LaneNode, LaneTerms, LeaseId, Locked, LockedBatches,
+    MAX_BATCHES_AHEAD, PublicKey, Rejection, SectorId,
 };
 
 use super::require;
@@ -58,6 +59,8 @@ impl Ledger {
             tips: BTreeSet::new(),
             excluded: BTreeSet::new(),
             forgers: BTreeSet::new(),
+            accusers: Default::default(),
+            stranded: None,
             ends_sector: false,
             demand: None,
             fees,
@@ -108,20 +111,41 @@ impl Ledger {
             return true;
         }
         let locked = self.locked_by(id, shown).filter(|it| self.is_certified(it, &shown.lock));
-        let lane = &mut self.tables.lanes[id.sector];
         let Some(locked) = locked else {
-            lane.forgers.insert(seat);
+            self.tables.lanes[id.sector].forgers.insert(seat);
             return false;
         };
-        lane.chain = locked.chain;
+        self.extend_lane(id, &shown.batches[(known - shown.first) as usize..], locked.chain);
+        true
+    }
+
+    /// Adds the batches that lead to this chain.
+    pub(super) fn extend_lane(&mut self, id: LaneId, new: &[LaneBatch], chain: Chain) {
+        let lane = &mut self.tables.lanes[id.sector];
+        let known = std::mem::replace(&mut lane.chain, chain).batches;
         let pads = lane.terms.nodes.each_ref().map(|node| node.pad);
-        let new = &shown.batches[(known - shown.first) as usize..];
         self.charge_for_batches(id.sector, new.len() as u32);
         if known == 0 {
             self.start_segment(id.sector, pads);
         }
         self.extend_tail(id, new);
-        true
+    }
+
+    pub(super) fn wants_accusation(&self, seat: usize, id: LaneId, accused: usize) -> bool {
+        let accusers = self.lane(id).and_then(|lane| lane.accusers.get(accused));
+        accusers.is_some_and(|it| !it.contains(&seat) && it.len() < self.committee().one_honest())
+    }
+
+    /// A false copy costs its node one segment's collateral, once in a lane.
+    pub(super) fn accuse(&mut self, seat: usize, id: LaneId, accused: usize) {
+        if !self.wants_accusation(seat, id, accused) {
+            return;
+        }
+        let accusers = &mut self.tables.lanes[id.sector].accusers[accused];
+        accusers.insert(seat);
+        if accusers.len() == self.committee().one_honest() {
+            self.forfeit_for_forgery(self.tables.sectors[id.sector].seats[accused].node(), 1);
+        }
     }
 
     /// Freezing a lane that has closed with batches changes nothing either.
@@ -162,7 +186,7 @@ impl Ledger {
         });
     }
 
-    /// Consensus is ready to hand over, and waits until there are no [lanes](Self::lanes).
+    /// Consensus is ready to hand over, and waits while a lane [needs this committee](Self::needs_committee).
     /// To be called before the block that says so is applied.
     pub fn expect_handover(&mut self) {
         self.head.is_handover_due = true;
@@ -196,6 +220,10 @@ impl Ledger {
         if !lane.chain.is_last && lane.tips.len() < self.committee().quorum() {
             return;
         }
+        self.close_lane(sector);
+    }
+
+    pub(super) fn close_lane(&mut self, sector: SectorId) {
         let Some(lane) = self.tables.lanes.remove(sector) else { return };
         self.refund_lane(&lane);
         if lane.chain.batches == 0 {

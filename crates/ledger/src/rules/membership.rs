@@ -162,7 +162,7 @@ impl Ledger {
     }
 
     /// Applies the block with which consensus hands over. The key has gone to those who were named
-    /// before it, so they are seated before anything in it can name others. There must be no lanes.
+    /// before it, so they are seated before anything in it can name others. Only stranded lanes may be left.
     pub fn hand_over(
         &mut self,
         height: u64,
@@ -171,6 +171,7 @@ impl Ledger {
     ) -> super::Applied {
         if let Some(next) = self.head.next_committee.take() {
             (self.head.committee, self.head.is_handover_due) = (next, false);
+            self.exclude_all_verifiers();
         }
         self.apply(height, digest, transactions)
     }

@@ -38,6 +38,7 @@ mod sealing;
 mod sector;
 mod slot;
 mod stalemate;
+mod stranded;
 mod tail;
 mod toll;
 mod window;
@@ -144,6 +145,8 @@ impl Ledger {
             Action::Evict { node } => self.evict(author, node),
             Action::OpenLane { lane, lease } => self.open_lane(author, lane, lease),
             Action::Freeze(lane) => self.freeze_own_lane(author, lane),
+            Action::ListStored { lane, batches } => self.list_stored(author, lane, batches),
+            Action::CloseStranded(sector) => self.close_stranded(author, sector),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
@@ -175,6 +178,7 @@ impl Ledger {
             Vote::Advance(lane, ref shown) => !self.wants_advance(seat, lane, shown),
             Vote::Tip(lane, _) => !self.wants_tip(seat, lane),
             Vote::Journal { id, replaces } => !self.wants_journal(seat, id, replaces),
+            Vote::FalseCopy(lane, node) => !self.wants_accusation(seat, lane, node.into()),
         }
     }
 
@@ -192,6 +196,7 @@ impl Ledger {
             Vote::Advance(lane, shown) => self.advance_lane(seat, lane, &shown),
             Vote::Tip(lane, shown) => self.count_tip(seat, lane, shown.as_ref()),
             Vote::Journal { id, replaces } => self.begin_journal(seat, id, replaces),
+            Vote::FalseCopy(lane, node) => self.accuse(seat, lane, node.into()),
         }
     }
 

@@ -75,6 +75,7 @@ impl Ledger {
                 self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
             }
             Action::Freeze(lane) => self.is_first_freeze(author, *lane),
+            Action::ListStored { lane, batches } => self.check_list(author, *lane, batches).is_ok(),
             Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
             Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
             Action::CommitSeals(commits) => self.has_new_seal(author, commits),

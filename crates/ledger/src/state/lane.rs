@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use protocol::{Chain, Credits, LaneTerms, Tick};
+use protocol::{Chain, Credits, LaneTerms, REPLICAS, StoredBatch, Tick};
 use serde::{Deserialize, Serialize};
 
 use super::Requester;
@@ -23,6 +23,10 @@ pub struct Lane {
     pub(crate) excluded: BTreeSet<usize>,
     /// Those that have shown a false lock certificate. Their votes are not checked again.
     pub(crate) forgers: BTreeSet<usize>,
+    /// By node: the verifiers that have seen a false copy of its making.
+    pub(crate) accusers: [BTreeSet<usize>; REPLICAS],
+    /// From when too few verifiers can give a tip.
+    pub(crate) stranded: Option<Stranded>,
     /// Whether its sector closes with it.
     pub(crate) ends_sector: bool,
     /// A demand for its segment, which waits for the close.
@@ -31,6 +35,14 @@ pub struct Lane {
     pub(crate) fees: Credits,
     /// Until its first batch.
     pub(crate) unused: Option<Unused>,
+}
+
+/// A lane that waits for its nodes' lists in place of the verifiers' tips.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stranded {
+    pub(crate) since: Tick,
+    /// By seat.
+    pub(crate) lists: [Option<Arc<[StoredBatch]>>; REPLICAS],
 }
 
 /// What is held in escrow for a lane that has no batch yet.

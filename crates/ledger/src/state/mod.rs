@@ -39,7 +39,7 @@ pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
 pub use lane::Lane;
-pub(crate) use lane::{Journal, Unused};
+pub(crate) use lane::{Journal, Stranded, Unused};
 pub(crate) use lease::Lease;
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;

@@ -11,7 +11,7 @@ use crate::tail_world::{PADS, WINDOW_SLOTS, batch_at, profile};
 use crate::world::{Conduct, World, key, payer, treasury, verifier};
 
 /// An unused lane, in a world whose verifiers give tips only when a test says so.
-fn unused_lane(nodes: u32) -> (World, LaneId) {
+pub(crate) fn unused_lane(nodes: u32) -> (World, LaneId) {
     let mut world = World::with_pads(nodes);
     world.gives_tips = false;
     let sector = world.open();
@@ -20,14 +20,14 @@ fn unused_lane(nodes: u32) -> (World, LaneId) {
 }
 
 /// So many single pages after what the ledger has, under a lock certificate.
-fn ahead(world: &World, lane: LaneId, count: u32) -> LockedBatches {
+pub(crate) fn ahead(world: &World, lane: LaneId, count: u32) -> LockedBatches {
     let end_page = world.ledger.lane(lane).unwrap().chain.end_page;
     let batch = |page| world.committed(lane.sector, batch_at(lane.segment, end_page + page, 1));
     world.locked(lane, &Vec::from_iter((0..count).map(batch))).unwrap()
 }
 
 /// How many batches the lane has closed with.
-fn kept(world: &World, lane: LaneId) -> Option<usize> {
+pub(crate) fn kept(world: &World, lane: LaneId) -> Option<usize> {
     match world.ledger.answer(&EndOfLane(lane))? {
         LaneEnd::Kept(batches) => Some(batches.len()),
         LaneEnd::Forgotten => panic!("forgotten too soon"),
@@ -295,6 +295,23 @@ fn a_flood_of_single_pages_is_prepaid_and_comes_256_at_a_time() {
     assert_eq!(kept(&world, lane), Some(pages as usize));
     assert_eq!(world.balance(&treasury()) - before, profile().batch_fee().times(pages - 1));
     world.ledger.assert_invariants();
+}
+
+#[test]
+fn a_false_copy_costs_collateral_once_when_two_verifiers_have_seen_it() {
+    let (mut world, lane) = unused_lane(3);
+    let node = world.holders(lane.sector)[1];
+    for (voter, seat) in [(0, 1), (0, 1), (1, 2), (2, 3), (3, 3)] {
+        world.vote(voter, Vote::FalseCopy(lane, seat));
+    }
+    let mut unproved = world.clone();
+    unproved.windows(1);
+    unproved.assert_no_faults_but(&[]);
+
+    (1..4).for_each(|voter| world.vote(voter, Vote::FalseCopy(lane, 1)));
+    world.windows(1);
+    world.assert_no_faults_but(&[node]);
+    assert_eq!(world.faults(node)[0].1.forfeit_for_forgery, profile().prices.segment_collateral);
 }
 
 #[test]

@@ -323,6 +323,10 @@ impl BatchStore {
         index.files.contains_key(key)
     }
 
+    pub(crate) fn commitment(&self, key: &BatchKey) -> Option<Commitment> {
+        Some(self.trees(key).ok()?.1.masked.commitment())
+    }
+
     pub(super) fn trees(&self, key: &BatchKey) -> Result<(Replica, Arc<BatchTrees>), StoreError> {
         self.noting_damage(key, |held| Ok((held.replica, held.trees.clone())))
     }

@@ -11,6 +11,7 @@ mod intake;
 mod lanes;
 mod sealing;
 mod stocktake;
+mod stranded;
 mod supply;
 
 use std::collections::{HashMap, HashSet};
@@ -196,6 +197,7 @@ impl TailKeeper {
         tokio::select! {
             () = keep => {}
             never = self.host_lane(tail.clone()) => match never {},
+            never = self.list_if_stranded(tail.clone()) => match never {},
             () = async { while unlisted.changed().await.is_ok() {} } => {}
         }
     }

@@ -110,3 +110,10 @@ pub enum LaneEnd {
 }
 
 asks!(EndOfLane, "ledger/lane-end/1" => LaneEnd);
+
+/// Is this lane *stranded*, because too few verifiers can give a tip? Then the answer is the page at
+/// which the ledger's batches end, and its nodes must [list theirs](crate::Action::ListStored).
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct StrandedAt(pub LaneId);
+
+asks!(StrandedAt, "ledger/lane-stranded/1" => Option<u32>);

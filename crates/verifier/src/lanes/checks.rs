@@ -6,7 +6,8 @@ use ledger::Ledger;
 use proof::{Layout, Tie};
 use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
 use protocol::{
-    BatchHeader, Certified, Committed, LaneBatch, LaneTerms, Locked, NetworkKey, REPLICAS,
+    BatchHeader, Certified, Committed, LaneBatch, LaneTerms, Locked, NetworkKey, PublicKey,
+    REPLICAS, Vote,
 };
 
 use super::voter::unclosed;
@@ -80,15 +81,38 @@ impl FirstChallenge {
     ) -> Result<Passed, LaneError> {
         let (Self { terms, batch, locked }, seat) = (self, usize::from(open.seat));
         require(lock.statement == *locked && seat < REPLICAS)?;
-        let (node, placed) = (&terms.nodes[seat], terms.id.place(batch.batch));
-        let mask = node.pad.mask(network, &node.peer.key, terms.id.replica(seat), &placed);
-        let (tie, layout) = (Tie { mask, pad_root: node.pad_root }, layout(terms));
+        let (tie, layout) = (self.tie(network, seat), layout(terms));
         let targets = terms.first_challenge(seat, batch.batch, &lock.signature);
         require(open.openings.len() == targets.len())?;
         for (opening, target) in open.openings.iter().zip(targets) {
             require(tie.verify(opening, &batch.commitments[seat], &layout, target.leaf).is_ok())?;
         }
         Ok(Passed { lock, seat })
+    }
+
+    /// The vote against a node that has itself opened a false copy. Anyone else could have spoiled a
+    /// right opening.
+    pub fn accusation(
+        &self,
+        network: &NetworkKey,
+        sender: &PublicKey,
+        open: &Open,
+    ) -> Option<Vote> {
+        let Self { terms, batch, .. } = self;
+        let seat = terms.seat_of(sender).filter(|&seat| seat == usize::from(open.seat))?;
+        let (tie, layout) = (self.tie(network, seat), layout(terms));
+        let targets = terms.first_challenge(seat, batch.batch, &open.lock.signature);
+        let is_false = open.openings.iter().zip(targets).any(|(opening, target)| {
+            tie.is_of_batch(opening, &batch.commitments[seat], &layout, target.leaf) == Ok(false)
+        });
+        is_false.then_some(Vote::FalseCopy(terms.id, open.seat))
+    }
+
+    fn tie(&self, network: &NetworkKey, seat: usize) -> Tie {
+        let (id, node) = (self.terms.id, &self.terms.nodes[seat]);
+        let placed = id.place(self.batch.batch);
+        let mask = node.pad.mask(network, &node.peer.key, id.replica(seat), &placed);
+        Tie { mask, pad_root: node.pad_root }
     }
 }
 

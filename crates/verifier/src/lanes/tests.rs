@@ -43,13 +43,17 @@ struct Sent {
 
 impl World {
     fn new() -> Self {
+        Self::on(Profile::rig())
+    }
+
+    fn on(profile: Profile) -> Self {
         let (sharing, mut shares) =
             deal_anonymous::<MinSig, N3f1>(rand::rng(), Mode::NonZeroCounter, NZU32!(1));
         let verifier = |seat| Verifier {
             peer: Peer { key: key(seat).public(), address: "here:1".into() },
             consensus_address: "here:2".into(),
         };
-        let (profile, owner) = (Profile::rig(), key(OWNER).public());
+        let owner = key(OWNER).public();
         let pad = Vec::from_iter((0..profile.seal.segment_bytes()).map(|at| (at % 251) as u8));
         let committee = Committee { epoch: 0, verifiers: (0..4).map(verifier).collect() };
         let genesis = Genesis {
@@ -350,6 +354,42 @@ fn a_commitment_to_false_pages_fails_its_first_challenge() {
     world.commit(&sent.signed).unwrap();
     world.open(&sent, 0..2).unwrap();
     assert_eq!(world.open(&sent, 2..3), Err(LaneError::Invalid));
+}
+
+#[test]
+fn a_node_is_accused_only_when_it_opens_a_false_copy_itself() {
+    let mut world = World::new();
+    let mut sent = world.batch_with(Chain::EMPTY, 1, false, |copies| copies[2].fill(0));
+    world.commit(&sent.signed).unwrap();
+    // This copy has rotted since its commitment.
+    sent.copies[1].fill(0);
+    let lock = world.certificate(&sent);
+    let challenge = world.voters[0].first_challenge(&lock.statement).unwrap();
+    let accusation = |seat, sender| {
+        let open = world.answer(&sent, seat, lock.clone());
+        challenge.accusation(&world.network(), &key(sender).public(), &open)
+    };
+    let own = [0, 1, 2].map(|seat| accusation(seat, FIRST_NODE + seat));
+    assert_eq!(own, [None, None, Some(Vote::FalseCopy(LANE, 2))]);
+    assert_eq!([OWNER, FIRST_NODE].map(|sender| accusation(2, sender)), [None, None]);
+}
+
+#[test]
+fn it_locks_no_more_batches_beyond_the_ledger_than_one_tip_can_carry() {
+    let mut world = World::on(Profile { seal: seal::Params::PRODUCTION, ..Profile::rig() });
+    let first = world.locked(Chain::EMPTY, 1);
+    let last = (1..MAX_BATCHES_AHEAD).fold(first.clone(), |it, _| world.locked(it.chain, 1));
+    let beyond = world.batch(last.chain, 2);
+    assert_eq!(world.commit(&beyond.signed), Err(LaneError::Pending));
+    world.open(&last, 0..3).unwrap();
+    let behind = world.ledger.clone();
+    world.advance(&first);
+    assert_eq!(world.commit(&beyond.signed), Ok(beyond.chain));
+
+    world.ledger = behind;
+    world.execute(OWNER, Action::Freeze(LANE));
+    world.vote(0..1);
+    assert_eq!(world.ledger.lane(LANE).unwrap().chain, last.chain);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use super::ration::Ration;
 use super::{Desk, LONG_POLL};
 use crate::lanes::{Commits, GenuineLock, unclosed};
+use crate::votes;
 
 /// Calls for consecutive batches may overtake each other, so a gap is reported only after this long.
 const REORDERING: Duration = Duration::from_millis(200);
@@ -87,8 +88,17 @@ pub(super) async fn open(desk: Arc<Desk>, caller: PublicKey, call: Open) -> Resu
     let _turn = ration.working.acquire().await;
     let check = shared.workers.lanes.run(move || GenuineLock::check(&network, certificate));
     let genuine = cached(&desk.lanes.locks, &call.lock, check).await?;
-    let passed =
-        shared.workers.lanes.run(move || challenge.check(&network, genuine, &call)).await?;
+    let check = move || {
+        let passed = challenge.check(&network, genuine, &call);
+        passed.map_err(|why| (why, challenge.accusation(&network, &caller, &call).map(Box::new)))
+    };
+    let passed = shared.workers.lanes.run(check).await.map_err(|(why, accusation)| {
+        shared.metrics.misses.count("openings");
+        if let Some((vote, head)) = accusation.zip(shared.seated_head()) {
+            votes::submit(&head, shared.network.key(), *vote);
+        }
+        why
+    })?;
     let counted =
         shared.step_in_lanes(|voter, head| voter.handle_passed(arrived, &head.ledger, &passed));
     if counted.ok_or(LaneError::Pending)?.0? {

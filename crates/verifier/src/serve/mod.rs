@@ -18,7 +18,7 @@ use net::Router;
 use proof::PAGE_BYTES;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::lanes::{EndOfLane, TermsOf};
+use protocol::calls::lanes::{EndOfLane, StrandedAt, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
@@ -116,6 +116,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<IsDecoded>)
         .route(prompt::<TermsOf>)
         .route(prompt::<EndOfLane>)
+        .route(prompt::<StrandedAt>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {

@@ -133,6 +133,7 @@ fn cited_for(disaster: Disaster) -> Vec<&'static str> {
         Disaster::RuleChanged
         | Disaster::LedgerRestored
         | Disaster::CheckpointsCorrupted
+        | Disaster::JournalsLost
         | Disaster::VerifiersGone => {
             vec![KEPT, READ]
         }

@@ -43,6 +43,7 @@ pub(crate) async fn strike(
         Disaster::LedgerRestored => verifiers::restore_a_backup(scene).await,
         Disaster::CheckpointsCorrupted => verifiers::corrupt_every_checkpoint(scene).await,
         Disaster::VerifiersRolledBack => verifiers::roll_back(scene).await,
+        Disaster::JournalsLost => verifiers::lose_every_journal(scene).await,
         Disaster::VerifiersGone => verifiers::lose_after_repairs(scene).await,
         Disaster::RenewalSwapped => gateways::swap_at_renewal(scene).await,
         Disaster::EndedFilesForgotten => gateways::rebuild_after_a_term(scene).await,

@@ -179,6 +179,16 @@ pub(super) async fn corrupt_every_checkpoint(mut scene: Scene<'_>) -> Result<()>
     come_back_whole(scene, killed).await
 }
 
+/// The latest files' receipts are ahead of the ledger, so only the nodes still know of them.
+pub(super) async fn lose_every_journal(mut scene: Scene<'_>) -> Result<()> {
+    scene.save_files("latest", LATEST_FILES).await?;
+    let killed = kill_verifiers_and_lose_the_catalogue(&mut scene)?;
+    for verifier in scene.rig.verifiers() {
+        fs::remove_file(verifier.file("secrets/lanes.sqlite"))?;
+    }
+    come_back_whole(scene, killed).await
+}
+
 /// Returns what `Machines::lift` takes.
 fn kill_verifiers_and_lose_the_catalogue(scene: &mut Scene<'_>) -> Result<usize> {
     let killed = scene.inflict([scene.verifiers(), scene.gateways()].concat(), Ailment::Killed)?;

@@ -46,6 +46,8 @@ pub enum Disaster {
     CheckpointsCorrupted,
     /// All verifiers are put back from snapshots, keys and all, and the catalogue is lost.
     VerifiersRolledBack,
+    /// Every verifier loses its journal of votes in lanes, and the catalogue is lost.
+    JournalsLost,
 }
 
 impl Disaster {

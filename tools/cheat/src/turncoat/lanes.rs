@@ -109,7 +109,8 @@ impl Plot {
     pub(super) fn vote_in_lanes(&mut self) {
         let (ledger, treachery) = (self.ledger.clone(), self.turncoat.treachery);
         let now = ledger.time().tick;
-        for lane in ledger.lanes().filter(|_| treachery != Treachery::Withholds) {
+        let withholds = matches!(treachery, Treachery::Withholds | Treachery::WithholdsTips);
+        for lane in ledger.lanes().filter(|_| !withholds) {
             let (id, invents) = (lane.terms.id, treachery == Treachery::Equivocates);
             if (lane.is_frozen || invents) && self.lanes.voted.insert(id, now) != Some(now) {
                 let invented = invents.then(|| self.invent(&lane.terms, lane.chain)).flatten();

@@ -137,7 +137,7 @@ impl Plot {
     /// One that leaks works best with an honest verifier down. The others then need it to confirm
     /// each state, or no beacon would be made for it to leak.
     fn keep_the_ledger_going(&self) {
-        if self.turncoat.treachery == Treachery::Leaks {
+        if matches!(self.turncoat.treachery, Treachery::Leaks | Treachery::WithholdsTips) {
             let (height, rules) = (self.ledger.height(), self.ledger.rules_version());
             let state = Attestation { height, rules, digest: self.ledger.digest() };
             self.consensus.announce(state);

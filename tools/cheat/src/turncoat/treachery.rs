@@ -23,6 +23,8 @@ pub enum Treachery {
     Bursts,
     /// Attests to false states, to its peers and in the blocks that it proposes.
     FalseDigests,
+    /// Keeps the ledger and the rounds going, and gives no tip.
+    WithholdsTips,
 }
 
 type Report = Option<Vec<(NodeId, Miss)>>;
@@ -69,7 +71,9 @@ impl Treachery {
                 vec![all(others, Miss::Silent), all(friends, Miss::Silent)]
             }
             (Self::FalseReports, _) => vec![all(others, Miss::Silent)],
-            (Self::Leaks | Self::Bursts | Self::FalseDigests, _) => vec![Some(Vec::new())],
+            (Self::Leaks | Self::Bursts | Self::FalseDigests | Self::WithholdsTips, _) => {
+                vec![Some(Vec::new())]
+            }
         }
     }
 

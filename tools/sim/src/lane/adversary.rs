@@ -31,7 +31,7 @@ pub(super) struct Fork {
 }
 
 impl Attack {
-    pub(super) fn make_a_move(&mut self, may_freeze: bool) {
+    pub(super) fn make_a_move(&mut self) {
         let seat = self.luck.below(self.honest.len());
         match self.luck.below(20) {
             0..=2 => self.append(),
@@ -55,7 +55,7 @@ impl Attack {
                 self.order_vote(seat, vote);
             }
             15 | 16 => self.lie_to_the_ledger(),
-            17 if may_freeze => self.freeze(),
+            17 if self.is_interruptible => self.freeze(),
             18 => self.cut_power(seat),
             _ => {}
         }
@@ -125,6 +125,7 @@ impl Attack {
         let commit = Commit(sent.iter().map(|&it| self.forks[it].batch.signed.clone()).collect());
         let commit = self.check(&commit);
         for &seat in lockers {
+            self.interrupt(fork);
             let loses_power = self.luck.percent(2);
             self.send_commit(seat, &commit, loses_power);
         }
@@ -132,6 +133,7 @@ impl Attack {
         for node in 0..self.luck.pick(&[REPLICAS - 1, REPLICAS, REPLICAS, REPLICAS, REPLICAS]) {
             let open = self.forks[fork].batch.answer(&self.terms, node, &lock);
             for &seat in signers {
+                self.interrupt(fork);
                 if self.forks[fork].lock_shares.contains_key(&seat) {
                     self.forks[fork].answered.entry((seat, node)).or_insert(self.now);
                 }

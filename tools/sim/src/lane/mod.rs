@@ -6,6 +6,7 @@
 
 mod adversary;
 mod honest;
+mod interruptions;
 mod judge;
 
 use std::time::{Duration, Instant};
@@ -25,6 +26,9 @@ const MOVES: usize = 150;
 
 struct Attack {
     luck: Luck,
+    /// For `interruptions`, which begin when the adversary may freeze the lane.
+    events: Luck,
+    is_interruptible: bool,
     now: Instant,
     /// The state after each block. Verifiers learn of them at different times.
     blocks: Vec<Ledger>,
@@ -43,7 +47,8 @@ pub(crate) fn run(seed: u64) -> Outcome {
     let mut attack = Attack::new(seed);
     let freezes_from = attack.luck.below(MOVES);
     for count in 0..MOVES {
-        attack.make_a_move(count >= freezes_from);
+        attack.is_interruptible = count >= freezes_from;
+        attack.make_a_move();
         attack.outcome.lasted_ms += 1;
         attack.judge();
     }
@@ -74,6 +79,8 @@ impl Attack {
         ledger.apply(1, [1; 32], &block);
         Self {
             luck,
+            events: Luck::new(seed, "interruptions"),
+            is_interruptible: false,
             now: Instant::now(),
             terms: LaneTerms::clone(&ledger.lane(LANE).expect("it was opened").terms),
             blocks: vec![ledger],
@@ -99,7 +106,16 @@ impl Attack {
         let transaction = sign(&ledger, author, action);
         self.outcome.history =
             proof::Seed::of(&codec::encode(&(self.outcome.history, &transaction))).0;
-        ledger.apply(ledger.height() + 1, self.outcome.history, &[transaction]);
+        let is_due = ledger.next_committee().is_some();
+        if is_due && !ledger.needs_committee() {
+            self.outcome.note(true, "a new committee");
+            ledger.hand_over(ledger.height() + 1, self.outcome.history, &[transaction]);
+        } else {
+            if is_due {
+                ledger.expect_handover();
+            }
+            ledger.apply(ledger.height() + 1, self.outcome.history, &[transaction]);
+        }
         ledger.assert_invariants();
         self.blocks.push(ledger);
     }

@@ -1,0 +1,153 @@
+//! Closing a lane that cannot get 2f+1 tips, because over f verifiers have lost their journals or are
+//! being replaced.
+//!
+//! Every other verifier has given its tip, so no further batch can earn a receipt. One that has a
+//! receipt was synced and opened by all three nodes. So the lane keeps what they all list, and closes
+//! unless any one of them may have opened more. The ledger cannot tell who is right in that case, and
+//! leaves it to the treasury.
+
+use proof::Commitment;
+use protocol::calls::report::Standing;
+use protocol::{
+    LaneBatch, LaneId, MAX_BATCHES_AHEAD, PublicKey, REPLICAS, Rejection, SectorId, StoredBatch,
+};
+
+use super::require;
+use crate::state::Stranded;
+use crate::{Lane, Ledger};
+
+/// No batch is taken on one node's word.
+const FEWEST_LISTS: usize = 2;
+/// Stands for the commitment of a node that did not list a batch.
+const NO_COPY: Commitment = Commitment([0; 32]);
+
+impl Ledger {
+    /// Whether a handover must wait, because some lane has yet to get this committee's tips.
+    pub fn needs_committee(&self) -> bool {
+        self.lanes().any(|lane| lane.stranded.is_none())
+    }
+
+    pub(super) fn review_stranded_lanes(&mut self) {
+        let stranded = self.lanes().filter(|it| it.stranded.is_some() || self.expects_no_tip(it));
+        for id in stranded.map(|lane| lane.terms.id).collect::<Vec<_>>() {
+            let new = Stranded { since: self.head.tick, lists: Default::default() };
+            self.tables.lanes[id.sector].stranded.get_or_insert(new);
+            self.close_if_agreed(id);
+        }
+    }
+
+    fn expects_no_tip(&self, lane: &Lane) -> bool {
+        let staying = self.next_committee().unwrap_or(self.committee());
+        let mut verifiers = lane.terms.committee.verifiers.iter().enumerate();
+        !lane.excluded.is_empty()
+            && verifiers.all(|(seat, it)| {
+                lane.has_tip(seat) || lane.excludes(seat) || staying.seat_of(&it.peer.key).is_none()
+            })
+    }
+
+    /// A newcomer knows nothing of the lanes that outlast a handover, so its tip must not count.
+    pub(super) fn exclude_all_verifiers(&mut self) {
+        let seats = 0..self.committee().verifiers.len();
+        for sector in self.tables.lanes.keys().collect::<Vec<_>>() {
+            self.freeze_lane(sector).excluded.extend(seats.clone());
+        }
+    }
+
+    /// Returns the author's seat.
+    pub(super) fn check_list(
+        &self,
+        author: PublicKey,
+        id: LaneId,
+        batches: &[StoredBatch],
+    ) -> Result<usize, Rejection> {
+        let lane = self.lane(id).ok_or(Rejection::NotFound)?;
+        let seat = lane.terms.seat_of(&author).ok_or(Rejection::Unauthorised)?;
+        let stranded = lane.stranded.as_ref().ok_or(Rejection::NotFound)?;
+        require(batches.len() <= MAX_BATCHES_AHEAD as usize, Rejection::Malformed)?;
+        require(stranded.lists[seat].is_none(), Rejection::Busy).map(|()| seat)
+    }
+
+    pub(super) fn list_stored(
+        &mut self,
+        author: PublicKey,
+        id: LaneId,
+        batches: Vec<StoredBatch>,
+    ) -> Result<(), Rejection> {
+        let seat = self.check_list(author, id, &batches)?;
+        if let Some(stranded) = &mut self.tables.lanes[id.sector].stranded {
+            stranded.lists[seat] = Some(batches.into());
+        }
+        self.close_if_agreed(id);
+        Ok(())
+    }
+
+    /// Nodes that are up have listed their batches long before a window is over.
+    pub(super) fn close_stranded(
+        &mut self,
+        author: PublicKey,
+        sector: SectorId,
+    ) -> Result<(), Rejection> {
+        self.require_treasury(author)?;
+        let lane = self.tables.lanes.get(sector).ok_or(Rejection::NotFound)?;
+        let stranded = lane.stranded.clone().ok_or(Rejection::NotFound)?;
+        let has_waited = stranded.since.after(self.profile().window_slots) <= self.head.tick;
+        require(has_waited || stranded.lists().count() >= FEWEST_LISTS, Rejection::Busy)?;
+        self.take_listed(lane.terms.id, &stranded, FEWEST_LISTS);
+        self.close_lane(sector);
+        Ok(())
+    }
+
+    fn close_if_agreed(&mut self, id: LaneId) {
+        let Some(stranded) = self.tables.lanes[id.sector].stranded.clone() else { return };
+        let is_awaited = |seat: usize| {
+            let node = &self.tables.nodes[self.tables.sectors[id.sector].seats[seat].node()];
+            let is_gone = node.standing == Standing::Leaving && node.is_away(self.profile());
+            stranded.lists[seat].is_none() && !is_gone
+        };
+        if (0..REPLICAS).any(is_awaited) {
+            return;
+        }
+        self.take_listed(id, &stranded, stranded.lists().count().max(FEWEST_LISTS));
+        let chain = self.tables.lanes[id.sector].chain;
+        let is_settled = |it: &StoredBatch| it.is_unopened || it.batch.first_page < chain.end_page;
+        if chain.is_last || stranded.lists().flatten().all(is_settled) {
+            self.close_lane(id.sector);
+        }
+    }
+
+    /// Extends the lane for as long as so many nodes list the same next batch.
+    fn take_listed(&mut self, id: LaneId, stranded: &Stranded, nodes: usize) {
+        let (mut chain, mut new) = (self.tables.lanes[id.sector].chain, Vec::new());
+        let layout = self.layout();
+        while let Some(next) = stranded.agreed_at(chain.end_page, nodes, layout.shared_pages())
+            && let Some(longer) = chain.then(id, &layout, &next)
+        {
+            chain = longer;
+            new.push(next);
+        }
+        if !new.is_empty() {
+            self.extend_lane(id, &new, chain);
+        }
+    }
+}
+
+impl Stranded {
+    fn lists(&self) -> impl Iterator<Item = &[StoredBatch]> {
+        self.lists.iter().filter_map(Option::as_deref)
+    }
+
+    fn agreed_at(&self, page: u32, nodes: usize, shared_pages: u32) -> Option<LaneBatch> {
+        let listed = self
+            .lists
+            .each_ref()
+            .map(|list| list.as_deref()?.iter().find(|it| it.batch.first_page == page));
+        listed.iter().flatten().find_map(|&&StoredBatch { batch, .. }| {
+            let copies = listed.map(|it| it.filter(|it| it.batch == batch));
+            (copies.iter().flatten().count() >= nodes).then(|| LaneBatch {
+                batch,
+                is_last: batch.end_page() >= shared_pages,
+                commitments: copies.map(|it| it.map_or(NO_COPY, |it| it.commitment)),
+            })
+        })
+    }
+}

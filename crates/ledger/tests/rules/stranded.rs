@@ -1,0 +1,134 @@
+//! Lanes that too few verifiers remember.
+
+use protocol::calls::lanes::StrandedAt;
+use protocol::*;
+
+use crate::lanes::{ahead, kept, unused_lane};
+use crate::tail_world::{WINDOW_SLOTS, batch_at, masked_commitment, profile};
+use crate::world::{Conduct, World, key, payer, treasury, verifier};
+
+fn lose_journal(world: &mut World, voter: u32) {
+    world.vote(voter, Vote::Journal { id: 1, replaces: None });
+    world.vote(voter, Vote::Journal { id: 2, replaces: Some(1) });
+}
+
+fn replace_verifier(world: &mut World, seat: u32) {
+    let old = key("verifier", seat).public();
+    world.must(&treasury(), Action::ReplaceVerifier { old, new: verifier(4) });
+}
+
+fn stranded_lane(nodes: u32) -> (World, LaneId) {
+    let (mut world, lane) = unused_lane(nodes);
+    (0..2).for_each(|voter| lose_journal(&mut world, voter));
+    world.give_tips();
+    world.slots(1);
+    assert_eq!(world.ask(StrandedAt(lane)), Some(0));
+    (world, lane)
+}
+
+/// The node in a seat lists so many single pages, and may have opened the first so many.
+fn list(world: &mut World, lane: LaneId, seat: usize, (held, opened): (u32, u32)) {
+    let node = world.holders(lane.sector)[seat];
+    let stored = |page| {
+        let placed = batch_at(lane.segment, page, 1);
+        let commitment = masked_commitment(node, &placed);
+        StoredBatch { batch: placed.batch, commitment, is_unopened: page >= opened }
+    };
+    let batches = (0..held).map(stored).collect();
+    world.must(&key("node", node), Action::ListStored { lane, batches });
+    world.ledger.assert_invariants();
+}
+
+#[test]
+fn it_closes_on_what_all_three_nodes_hold_unless_one_may_have_opened_more() {
+    let cases = [
+        ([(0, 0); 3], Some(0)),
+        ([(3, 2), (2, 2), (4, 1)], Some(2)),
+        ([(3, 3), (2, 2), (2, 2)], None),
+        ([(0, 0), (0, 0), (1, 1)], None),
+    ];
+    for (lists, expected) in cases {
+        let (mut world, lane) = stranded_lane(3);
+        for (seat, pages) in lists.into_iter().enumerate() {
+            assert_eq!(kept(&world, lane), None);
+            list(&mut world, lane, seat, pages);
+        }
+        assert_eq!(kept(&world, lane), expected, "{lists:?}");
+        world.slots_sealing(3 * WINDOW_SLOTS, &[]);
+        assert_eq!(world.ledger.lane(lane).is_none(), expected.is_some());
+        world.assert_no_faults_but(&[]);
+    }
+}
+
+#[test]
+fn nodes_cannot_take_back_what_a_remaining_verifier_has_shown() {
+    let (mut world, lane) = unused_lane(3);
+    (0..3).for_each(|voter| lose_journal(&mut world, voter));
+    world.slots(2 * WINDOW_SLOTS);
+    let early = Action::ListStored { lane, batches: Vec::new() };
+    world.rejects(&key("node", 0), early, Rejection::NotFound);
+    world.rejects(&treasury(), Action::CloseStranded(lane.sector), Rejection::NotFound);
+
+    world.vote(3, Vote::Tip(lane, Some(ahead(&world, lane, 2))));
+    world.slots(1);
+    (0..3).for_each(|seat| list(&mut world, lane, seat, (0, 0)));
+    assert_eq!(kept(&world, lane), Some(2));
+}
+
+#[test]
+fn a_silent_verifier_is_awaited_until_it_is_replaced_and_its_successor_has_no_tip() {
+    let (mut world, lane) = unused_lane(3);
+    lose_journal(&mut world, 0);
+    (1..3).for_each(|voter| world.vote(voter, Vote::Tip(lane, None)));
+    world.slots(2 * WINDOW_SLOTS);
+    assert!(world.ledger.needs_committee());
+
+    replace_verifier(&mut world, 3);
+    world.slots(1);
+    assert!(!world.ledger.needs_committee());
+    world.ledger.hand_over(world.ledger.height() + 1, [0; 32], &[]);
+    world.vote(4, Vote::Tip(lane, None));
+    assert_eq!(kept(&world, lane), None);
+    (0..3).for_each(|seat| list(&mut world, lane, seat, (1, 1)));
+    assert_eq!(kept(&world, lane), Some(1));
+}
+
+#[test]
+fn a_dead_node_is_awaited_until_it_is_evicted_and_is_then_repaired() {
+    let (mut world, lane) = stranded_lane(4);
+    let holders = world.holders(lane.sector);
+    let spare = 6 - holders.iter().sum::<u32>();
+    world.conduct[holders[2] as usize] = Conduct::Dead;
+    (0..2).for_each(|seat| list(&mut world, lane, seat, (2, 2)));
+    world.windows(profile().repair_after + 2);
+    assert_eq!(kept(&world, lane), None);
+
+    world.must(&treasury(), Action::Evict { node: key("node", holders[2]).public() });
+    world.slots(1);
+    assert_eq!(kept(&world, lane), Some(2));
+    world.slots_sealing((profile().repair_after + 3) * WINDOW_SLOTS, &[]);
+    assert!(world.holders(lane.sector).contains(&spare));
+    world.assert_no_faults_but(&[holders[2]]);
+}
+
+#[test]
+fn only_the_treasury_settles_a_dispute_and_keeps_what_two_nodes_hold() {
+    let (mut world, lane) = stranded_lane(3);
+    let close = Action::CloseStranded(lane.sector);
+    list(&mut world, lane, 0, (3, 3));
+    let again = Action::ListStored { lane, batches: Vec::new() };
+    world.rejects(&key("node", world.holders(lane.sector)[0]), again.clone(), Rejection::Busy);
+    world.rejects(&payer(), again, Rejection::Unauthorised);
+    world.rejects(&treasury(), close.clone(), Rejection::Busy);
+    let mut later = world.clone();
+    later.slots(WINDOW_SLOTS);
+    later.must(&treasury(), close.clone());
+    assert_eq!(kept(&later, lane), Some(0));
+
+    list(&mut world, lane, 1, (0, 0));
+    list(&mut world, lane, 2, (2, 2));
+    world.rejects(&payer(), close.clone(), Rejection::Unauthorised);
+    world.must(&treasury(), close);
+    assert_eq!(kept(&world, lane), Some(2));
+    world.ledger.assert_invariants();
+}
