@@ -409,8 +409,13 @@ class Net:
     def is_whole(self):
         return (self.status() or {}).get("under_replicated") == 0
 
+    def is_sealed(self):
+        """The ledger hears of a receipt up to a slot late, so it must show no masked bytes for two."""
+        has_masked = lambda: (self.status() or {}).get("masked_bytes") != 0
+        return until(has_masked, 2 * self.profile["slot_ms"] / 1000, 0.5) == math.inf
+
     def until_sealed(self, seconds=240):
-        took = until(lambda: (self.status() or {}).get("masked_bytes") == 0, seconds, 0.5)
+        took = until(self.is_sealed, seconds, 0.5)
         self.claim("ends_up_sealed", took < math.inf, f"no masked bytes after {took} s")
 
     def masked_files(self, node):
@@ -960,6 +965,38 @@ class Net:
             until(lambda: all(node.listens() for node in pair), 60)
 
 
+class Replacements:
+    """Replaces verifiers in a network that has `Wires`."""
+
+    def __init__(self, net):
+        self.net, self.ports = net, itertools.count(BASE_PORT + 40, 3)
+
+    def newcomer(self):
+        net, name = self.net, f"verifier-{(port := next(self.ports))}"
+        key = subprocess.check_output([net.binary, "key", "new", net.dir / f"{name}.key"], text=True).strip()
+        new = net.add_process(net.verifiers[0], name, port, key_file=str(net.dir / f"{name}.key"), secrets_dir=str(net.dir / "net" / name / "secrets"))
+        new.id = key
+        net.verifiers.append(new)
+        until(new.listens, 30)
+        return new
+
+    @contextlib.contextmanager
+    def replacing(self, old, new):
+        """Names the newcomer, and afterwards waits for the handover."""
+        net, epoch = self.net, self.net.sure_status()["committee"]["epoch"]
+        addresses = [f"127.0.0.1:{new.ports()[name]}" for name in ("listen", "consensus_listen")]
+        with ThreadPoolExecutor() as pool:
+            pool.submit(net.cli, "treasury", "replace-verifier", old.id, new.id, "--address", addresses[0], "--consensus-address", addresses[1])
+            yield
+            took = until(lambda: (status := net.status()) and status["committee"]["epoch"] > epoch, 90, 0.05)
+        net.claim("verifier_is_replaced", took < math.inf, f"the handover is known after {took} s")
+
+    def retire(self, old):
+        time.sleep(5)
+        old.kill()
+        self.net.verifiers.remove(old), self.net.processes.remove(old)
+
+
 class Shelf:
     """A node's replicas on its disk, by journal/node-disk-layout.md: a table of 144-byte records, and equal slots."""
     RECORD = 144
@@ -1045,6 +1082,25 @@ class Lag(Relays):
             rules.append(f"add rule ip wires turn meta skgid {caller.group} tcp dport {to} redirect to :{port}")
         net.wires.nft("add chain ip wires turn { type nat hook output priority -100; }", *rules)
         net.outage("kill", [victim], 0)
+
+
+class Regions(Relays):
+    """Every connection between two of four regions is delayed by that much each way. Clients are beside the gateways."""
+
+    def __init__(self, net, seconds):
+        super().__init__()
+        region = {process: number % 4 for role in (net.nodes, net.verifiers) for number, process in enumerate(role)}
+        rules = []
+        for server in region:
+            for to in server.ports().values():
+                port = self.open(0, to, seconds, seconds)
+                rules += [f"add rule ip wires turn meta skgid {caller.group} tcp dport {to} redirect to :{port}"
+                          for caller in net.processes if region.get(caller, 0) != region[server]]
+        net.wires.nft("add chain ip wires turn { type nat hook output priority -100; }", *rules)
+        with net.harm("restart, to connect through the relays", net.processes, blameless=True):
+            kill(net.processes)
+            start(net.processes)
+            until(net.is_ready, 120)
 
 
 class Cartel(Relays):

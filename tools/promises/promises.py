@@ -12,14 +12,13 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
-import recovery, strains, upgrades
+import commands, lanes, recovery, strains, upgrades
 from history import Check, content, load, outcome
 from network import ANONYMOUS, BASE_PORT, LEDGER, PART, QUICK, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
-from network import replace_ledger, say, send, start, until, xml
+from network import Replacements, replace_ledger, say, send, start, until, xml
+from strains import AFTER_HANDOVER_S
 
-SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS}
-# A verifier that is cut off confirms leases for five minutes, and after a handover a successor may have to outwait that.
-AFTER_HANDOVER_S = 400
+SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS + lanes.SCENARIOS + commands.SCENARIOS}
 
 
 def fails_enough(passes):
@@ -527,7 +526,7 @@ def marking(net):
     net.fill(8, lambda: 2 << 20, 2)
     delays, end = defaultdict(list), now() + (net.args.seconds or 300)
     for form in itertools.takewhile(lambda _: now() < end, itertools.cycle(["masked", "sealed"])):
-        until(lambda: net.is_whole() and not net.sure_status()["masked_bytes"], 120)
+        until(lambda: net.is_whole() and net.is_sealed(), 120)
         net.next_window()
         zeroed, size = {}, 250_000 if form == "sealed" else 20_000
         receipts = [net.receipt(write, sealed=form == "sealed")[1] for write in net.fill(8, lambda: size)]
@@ -972,12 +971,13 @@ def cache(net):
         net.claim("no_cache_asks_the_nodes", read["status"] != 200, f"with every node dead, a read that forbids the cache gets {read['status']}")
 
 
-class Twins:
+class Twins(Replacements):
     """Two gateways have one key and a catalogue each, so only one may serve. Each has clients of its own."""
 
     def __init__(self, net, **changes):
         net.launch(cuts=True, **QUICK | changes)
-        self.net, self.ports, first = net, itertools.count(BASE_PORT + 40, 3), net.gateways[0]
+        super().__init__(net)
+        first = net.gateways[0]
         assert len(net.gateways) == 1, "this takes one gateway, and adds the other"
         net.gateways.append(net.add_process(first, "gateway-twin", port := next(self.ports), postgres=None, shared_dir=None))
         net.endpoints.append(f"http://127.0.0.1:{port}")
@@ -1010,31 +1010,6 @@ class Twins:
         took = until(lambda: self.serves(gateway), seconds, 0.5)
         self.net.claim("successor_takes_over", took < math.inf, f"{gateway.name} serves after {took} s")
         time.sleep(self.net.rng.uniform(4, 8))
-
-    def newcomer(self):
-        net, name = self.net, f"verifier-{(port := next(self.ports))}"
-        key = subprocess.check_output([net.binary, "key", "new", net.dir / f"{name}.key"], text=True).strip()
-        new = net.add_process(net.verifiers[0], name, port, key_file=str(net.dir / f"{name}.key"), secrets_dir=str(net.dir / "net" / name / "secrets"))
-        new.id = key
-        net.verifiers.append(new)
-        until(new.listens, 30)
-        return new
-
-    @contextlib.contextmanager
-    def replacing(self, old, new):
-        """Names the newcomer, and afterwards waits for the handover."""
-        net, epoch = self.net, self.net.sure_status()["committee"]["epoch"]
-        addresses = [f"127.0.0.1:{new.ports()[name]}" for name in ("listen", "consensus_listen")]
-        with ThreadPoolExecutor() as pool:
-            pool.submit(net.cli, "treasury", "replace-verifier", old.id, new.id, "--address", addresses[0], "--consensus-address", addresses[1])
-            yield
-            took = until(lambda: (status := net.status()) and status["committee"]["epoch"] > epoch, 90, 0.05)
-        net.claim("verifier_is_replaced", took < math.inf, f"the handover is known after {took} s")
-
-    def retire(self, old):
-        time.sleep(5)
-        old.kill()
-        self.net.verifiers.remove(old), self.net.processes.remove(old)
 
     def settle(self):
         net, dead = self.net, [process.name for process in self.net.processes if not process.alive()]
@@ -2021,7 +1996,7 @@ def main():
     parser.add_argument("--postgres", action="store_true", help="keep the catalogue in a PostgreSQL that the run starts and harms")
     parser.add_argument("--out", metavar="DIR", help="keep the history and the logs here")
     args = parser.parse_args()
-    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling") else 1)
+    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling", "inflight") else 1)
     isolate()
     net = Net(args)
     say("checking", net.binary)

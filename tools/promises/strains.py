@@ -14,6 +14,8 @@ from recovery import log_sizes, steady_load
 MISSED_AFTER_S = 10
 # A takeover needs about 15 s, and waiting out a leeway takes 315 s.
 RESUMES_WITHIN_S = 60
+# A verifier that is cut off confirms leases for five minutes, and after a handover a successor may have to outwait that.
+AFTER_HANDOVER_S = 400
 
 
 def missed_rounds(net: Net, node: Process, reason: str, since: dict[Process, int]) -> set[str]:
@@ -23,12 +25,12 @@ def missed_rounds(net: Net, node: Process, reason: str, since: dict[Process, int
     return set(re.findall(rf'"a node fell short"(?=.*"reason":"{reason}")(?=.*"node":{index}\b).*"round":(\d+)', logs))
 
 
-def resumes(net: Net, gateway: int, when: str) -> None:
+def resumes(net: Net, gateway: int, when: str, within_s: int = RESUMES_WITHIN_S) -> None:
     def saves() -> bool:
         return outcome(net.put(f"lab/cold/{next(net.ids)}", net.file(99), gateway=gateway)) == "saved"
 
-    took = until(saves, RESUMES_WITHIN_S, 0.5)
-    net.claim("resumes", took <= RESUMES_WITHIN_S, f"{when}, gateway {gateway} saves an upload after {took} s")
+    took = until(saves, within_s, 0.5)
+    net.claim("resumes", took <= within_s, f"{when}, gateway {gateway} saves an upload after {took} s")
 
 
 def smudges(net: Net) -> None:
@@ -49,7 +51,7 @@ def smudges(net: Net) -> None:
             def is_over() -> bool:
                 net.get(write["key"], must=True)
                 marks.append(net.standing(cheater)["faulty_replicas"])
-                return marks[-1] or not net.sure_status()["masked_bytes"]
+                return marks[-1] or net.is_sealed()
 
             until(is_over, 3 * net.window_s)
             return bool(marks[-1] and missed_rounds(net, cheater, "openings", sizes))

@@ -115,7 +115,10 @@ def rolling(net: Net) -> None:
                 if node is not laggard:
                     restart_with(net, new, [node], rng.choice([signal.SIGKILL, signal.SIGTERM]))
                     until(node.listens, 60)
-            until_saved(net, "with the old gateways")
+            # They know nothing of lanes, so they can only read.
+            for number in range(len(net.gateways)):
+                for write, _ in net.receipts[:6]:
+                    net.get(write["key"], must=True, gateway=number)
             for gateway in net.gateways:
                 for _ in range(3):
                     restart_with(net, new, [gateway])
