@@ -1718,7 +1718,7 @@ def forgers(net):
     with net.load((2, net.race, 0.5), (1, net.look, 0.2)):
         for trick, node in zip(tricks, spares):
             staked, writes, named = net.standing(node)["collateral"], [], []
-            forfeit, sizes = lambda: staked - net.standing(node)["collateral"], recovery.log_sizes(net)
+            forfeit = lambda: staked - net.standing(node)["collateral"]
 
             def certified(write, sealed):
                 """What a receipt's certificates say that this node holds."""
@@ -1729,8 +1729,8 @@ def forgers(net):
             def has_cheated():
                 writes.extend(new := net.fill(2, lambda: 700_000))
                 named.extend(contents for write in new if outcome(write) == "saved" for contents in certified(write, False))
-                if reason := dict(faker="openings", shirker="openings", hider="silent").get(trick):
-                    return strains.missed_rounds(net, node, reason, sizes)
+                if trick in ("shirker", "hider"):
+                    return re.search(f'"suspects":"{node.id}".*did not answer its first challenge', (net.gateways[0].home / "log").read_text())
                 return named if trick in ("honest", "idler") else forfeit()
 
             with net.harm(f"cheat as `{trick}`", [node], lasting=True):
