@@ -13,7 +13,7 @@ use crate::clients::{assert_same, for_large_files, write_folder};
 use crate::endings::wait_for_end_of_term;
 use crate::s3::usage;
 
-async fn not_skipped(rig: &Rig, args: &[&str]) -> Vec<String> {
+pub(crate) async fn not_skipped(rig: &Rig, args: &[&str]) -> Vec<String> {
     let lines: Vec<Value> = rig.cli([args, &["--json"]].concat()).await.json_lines();
     let moved = lines.iter().filter(|line| line["skipped"] == false);
     moved.map(|line| line["url"].as_str().unwrap().into()).collect()

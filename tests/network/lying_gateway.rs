@@ -59,6 +59,17 @@ async fn put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over() {
 }
 
 #[tokio::test]
+async fn no_false_receipt_is_collected() {
+    let (rig, collect) = (with_files().await, ["receipts", "s3://lab/file", "--receipts=kept"]);
+    for lie in [Lie::InventsNodes, Lie::Renames("other")] {
+        through(&rig, lie, &collect).await.fails_with("was not kept");
+    }
+    through(&rig, Lie::Swaps("other"), &collect).await.fails_with("another file's receipt");
+    assert!(!rig.path("kept/lab").exists());
+    through(&rig, Lie::Nothing, &collect).await.ok();
+}
+
+#[tokio::test]
 async fn get_keeps_nothing_that_a_gateway_altered_or_swapped() {
     let (rig, get) = (with_files().await, ["get", "s3://lab/file", "out"]);
     for lie in [Lie::AltersDownloads, Lie::CutsDownloads, Lie::InventsNodes, Lie::Renames("other")]

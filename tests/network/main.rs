@@ -38,6 +38,7 @@ mod leases;
 mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
+mod nightly_jobs;
 mod old_answers;
 mod operators;
 mod outages;

@@ -61,6 +61,8 @@ enum Command {
     Rm(files::Remove),
     /// Fetch a file's receipt.
     Receipt(files::FetchReceipt),
+    /// Collect and check the receipts of files that another tool saved, without downloading them.
+    Receipts(files::Collect),
     /// Check a receipt, a keyless receipt or a fixity report's certificates, offline.
     Verify(files::Verify),
     /// Write a fixity report, as HTML and JSON, that rests on the network's key.
@@ -123,6 +125,7 @@ impl Command {
             Self::Rm(command) => command.run(out).await,
             Self::Ls(command) => command.run(out).await,
             Self::Receipt(command) => command.run(out).await,
+            Self::Receipts(command) => command.run(out).await,
             Self::Verify(command) => command.run(out).await,
             Self::Audit(command) => command.run(out).await,
             Self::Renewal(command) => command.run(out).await,

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use super::Place;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::kept::{
-    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, deletion_marks, read_checked, stem_of,
+    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks, read_checked,
+    stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::tenants::{Owner, PIN, describe, leave_unpinned, tenant_of};
@@ -114,17 +115,28 @@ pub(super) fn is_kept_name(path: &Path) -> bool {
 }
 
 impl DrawerOption {
-    pub(super) fn open(&self, network: NetworkKey) -> Result<Drawer> {
+    /// The drawer, whether or not its folder exists.
+    fn find(&self, network: NetworkKey) -> Result<Drawer> {
         let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);
         let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
-        make_private(&folder).with_context(|| cannot_keep(&folder))?;
         Ok(Drawer { folder, checker: Checker::new(network), network })
     }
 
+    pub(super) fn open(&self, network: NetworkKey) -> Result<Drawer> {
+        let drawer = self.find(network)?;
+        make_private(&drawer.folder).with_context(|| cannot_keep(&drawer.folder))?;
+        Ok(drawer)
+    }
+
     pub(super) fn open_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
-        let drawer = self.open(network)?;
+        self.open(network).and_then(|_| self.find_own(network))
+    }
+
+    /// For a command that keeps no receipt, and so makes no folder.
+    pub(super) fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
+        let drawer = self.find(network)?;
         let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
         Ok(OwnDrawer { drawer, owner: Arc::new(owner) })
     }
@@ -184,6 +196,25 @@ impl OwnDrawer {
 
     /// Keeps a gateway's receipt as the one that its file is to have from now on, whatever its number.
     pub(super) fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+        let path = self.make_current(receipt, own)?;
+        let mark = path.with_extension(UNCHECKED);
+        if mark.is_file() {
+            fs::remove_file(mark).with_context(|| cannot_keep(&self.folder))?;
+        }
+        Ok(path)
+    }
+
+    /// The same for one that has not been compared with its bytes. The mark is made first, so that
+    /// an interruption never leaves the receipt without it.
+    pub(super) fn accept_unchecked(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+        self.owner.admit(&tenant_of(receipt))?;
+        let version = receipt.claim.entry.label.version;
+        make_mark(&self.path_of_version(&Place::of(receipt), version, UNCHECKED))
+            .with_context(|| cannot_keep(&self.folder))?;
+        self.make_current(receipt, own)
+    }
+
+    fn make_current(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
         let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
         self.owner.admit(&tenant)?;
         let path = self.keep(receipt)?;
@@ -205,7 +236,8 @@ impl OwnDrawer {
     /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
     pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
         if shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown) {
-            self.accept(shown, Some(own))?;
+            let accept = if own.is_unchecked { Self::accept_unchecked } else { Self::accept };
+            accept(self, shown, Some(own))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A file's receipt with the highest version is the one that counts. A mark beside a receipt records
 //! the lab's own word against that: `.superseded` if it has since accepted a lower version, and
 //! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has had no success.
+//! `.unchecked` says that the receipt was collected without being compared with the file's bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -22,6 +23,7 @@ use crate::output::note;
 pub(super) const SUPERSEDED: &str = "superseded";
 pub(super) const DELETED: &str = "deleted";
 pub(super) const DELETING: &str = "deleting";
+pub(super) const UNCHECKED: &str = "unchecked";
 
 /// What the lab's receipts say of one file.
 #[derive(Clone)]
@@ -32,6 +34,8 @@ pub(super) struct Own {
     pub(super) path: PathBuf,
     /// Whether it meant the file to go.
     pub(super) is_deleted: bool,
+    /// Whether it has never been compared with the bytes, so that its checksums are the gateway's word.
+    pub(super) is_unchecked: bool,
     /// The versions of all its receipts.
     pub(super) versions: BTreeSet<u64>,
 }
@@ -111,7 +115,8 @@ impl Scan {
             let has_mark = |mark: &str| path.with_extension(mark).is_file();
             if files.get(&file).is_none_or(|it| it.version() < version) && !has_mark(SUPERSEDED) {
                 let is_deleted = deletion_marks.iter().any(|mark| has_mark(mark));
-                files.insert(file, Own { receipt, path, is_deleted, versions: BTreeSet::new() });
+                let (is_unchecked, versions) = (has_mark(UNCHECKED), BTreeSet::new());
+                files.insert(file, Own { receipt, path, is_deleted, is_unchecked, versions });
             }
         }
         for ((tenant, file), versions) in versions {

@@ -18,6 +18,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
 use super::draft::is_own_draft_name;
+use super::kept::Own;
 use super::progress::fail_if_any;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
@@ -100,6 +101,16 @@ impl Selection {
         for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {
             file.may_be_saved = sizes.get(&file.place.key) == Some(&Some(file.size_bytes));
         }
+        Ok(walked)
+    }
+
+    /// The files at `path` that another tool has saved to a place. Such tools follow every link.
+    pub(super) fn copies_of(place: &Place, path: &Path, exclude: &[Pattern]) -> Result<Walked> {
+        let (to, outside_links) = (place.clone(), Some(OutsideLinks::Follow));
+        let selection = Self { path: path.into(), to, exclude: exclude.into(), outside_links };
+        let walked = selection.walk(|_| ())?;
+        let is_empty = walked.files.is_empty() && walked.failures.is_empty();
+        ensure!(!is_empty, "there are no files in {}: check --data", path.display());
         Ok(walked)
     }
 
@@ -239,7 +250,7 @@ impl Selection {
 }
 
 /// A pattern for a path within the folder.
-fn exclusion(glob: &str) -> Result<Pattern, PatternError> {
+pub(super) fn exclusion(glob: &str) -> Result<Pattern, PatternError> {
     let glob = glob.trim_end_matches('/');
     match glob.contains('/') {
         true => Pattern::new(glob.trim_start_matches("./").trim_start_matches('/')),
@@ -319,14 +330,19 @@ fn warn_if_not_kept(entry: &DirEntry, note: impl Fn(Arguments)) {
 }
 
 impl Local {
-    /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name.
+    /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name,
+    /// in a version that is no step back from the lab's `own`.
     pub(super) async fn kept_already(
         &self,
         s3: &S3,
         checker: &Checker,
-        upkeep: &Upkeep,
+        upkeep: Option<&Upkeep>,
+        own: Option<&Own>,
     ) -> Result<Option<Receipt>> {
-        let Some(receipt) = self.saved_before(s3, checker).await else { return Ok(None) };
+        let Some(upkeep) = upkeep else { return Ok(None) };
+        let saved = self.saved_before(s3, checker).await;
+        let saved = saved.filter(|it| own.is_none_or(|own| !own.outdates(it)));
+        let Some(receipt) = saved else { return Ok(None) };
         Ok(upkeep.keeps(&receipt).await?.then_some(receipt))
     }
 

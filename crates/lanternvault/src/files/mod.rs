@@ -2,6 +2,7 @@
 
 mod attributes;
 mod audit;
+mod collect;
 mod contents;
 mod dates;
 mod draft;
@@ -28,6 +29,7 @@ mod turns;
 mod upkeep;
 
 pub(crate) use audit::Audit;
+pub(crate) use collect::Collect;
 pub(crate) use get::Get;
 pub(crate) use log::ShowLog;
 pub(crate) use ls::List;

@@ -21,6 +21,7 @@ use super::drawer::OwnDrawer;
 use super::kept::Own;
 use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
+use super::quote::Plan;
 use super::receipt::check_file;
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
 use super::tenants::tenant_of;
@@ -67,6 +68,9 @@ pub(crate) struct Put {
     // journal/bug-wait-sealed-vouched-for-one-copy.md.
     #[arg(long)]
     wait_sealed: bool,
+    /// List the files that would be sent and their price, and change nothing.
+    #[arg(long, short = 'n', alias = "dryrun")]
+    dry_run: bool,
 }
 
 struct Putting {
@@ -98,21 +102,26 @@ struct Sealed {
 
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (s3, drawer) = (self.options.endpoint.connect()?, self.options.own_drawer()?);
+        let TransferOptions { endpoint, trust, drawer } = &self.options;
+        let (s3, network) = (endpoint.connect()?, trust.key()?);
+        let drawer =
+            if self.dry_run { drawer.find_own(network) } else { drawer.open_own(network) }?;
         drawer.check_gateway(&s3).await?;
-        let upkeep = match self.options.trust.visit()? {
-            Some(network) => Some(Upkeep::new(network).await.context(NO_VERIFIERS)?),
-            None => None,
-        };
+        let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
+        let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
+        let own = drawer.own(place).despite_damage();
+        if self.dry_run {
+            let plan = Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own).await?;
+            return plan.rehearse(&s3, failures, out).await;
+        }
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = Transfer::new(&drawer.checker, sizes, out);
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let is_scarce = may_run_out(&s3, &files).await;
-        let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let putting = Putting {
-            own: drawer.own(place).despite_damage(),
+            own,
             s3,
             drawer,
             transfer,
@@ -167,13 +176,10 @@ impl Putting {
         let turn = Cell::new(Some(self.uploads.acquire().await?));
         let stamp = Stamp::of(path)?;
         let checking = self.checks.take(*size_bytes).await;
-        let kept = match &self.upkeep {
-            Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
-            None => None,
-        };
-        drop(checking);
         let own = self.own.get(&place.key);
-        if let Some(receipt) = kept.filter(|it| own.is_none_or(|own| !own.outdates(it))) {
+        let kept = file.kept_already(s3, &transfer.checker, self.upkeep.as_ref(), own).await?;
+        drop(checking);
+        if let Some(receipt) = kept {
             share.skip(*size_bytes);
             drop(turn);
             return self.report(Done::Skipped, file, stamp, receipt).await;

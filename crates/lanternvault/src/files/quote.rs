@@ -1,20 +1,25 @@
-//! `quote`.
+//! `quote` and `put --dry-run`: what `put` would send, and what that would cost.
+
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use client::Checker;
+use client::s3::S3;
 use daemon::words::span;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Credits, Quote};
 use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
-use super::local::{Selection, Walked};
+use super::kept::Own;
+use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
+use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
-use crate::output::{Output, count, size};
+use crate::output::{Output, count, note, size};
 
 #[derive(Args)]
 pub(crate) struct AskQuote {
@@ -33,16 +38,9 @@ impl AskQuote {
         check_gateway_serves(&s3, genesis.key).await?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
-        let unsaved = stream::iter(&files).map(async |file| {
-            let kept = file.kept_already(&s3, &checker, &upkeep).await?;
-            anyhow::Ok(kept.is_none().then_some(file.size_bytes))
-        });
-        let sizes: Vec<_> = unsaved
-            .buffered(CHECKS_AT_ONCE)
-            .try_filter_map(async |it| Ok(it))
-            .try_collect()
-            .await?;
-        let Quote { price, balance, outlook, .. } = s3.quote(&sizes).await?;
+        let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new()).await?;
+        let sizes = plan.sizes_to_send();
+        let quote @ Quote { price, balance, .. } = s3.quote(&sizes).await?;
 
         let (size_bytes, saved) = (sizes.iter().sum(), files.len() - sizes.len());
         let term = genesis.profile.window() * genesis.profile.term_windows;
@@ -58,6 +56,65 @@ impl AskQuote {
                 span(term)
             ),
         )?;
+        plan.verdict(&quote, failures)
+    }
+}
+
+/// What `put` would do: each file, and whether it is saved already.
+pub(super) struct Plan<'a>(Vec<(&'a Local, bool)>);
+
+impl<'a> Plan<'a> {
+    pub(super) async fn of(
+        files: &'a [Local],
+        s3: &S3,
+        checker: &Checker,
+        upkeep: Option<&Upkeep>,
+        own: &BTreeMap<String, Own>,
+    ) -> Result<Self> {
+        let turns = Turns::new(CHECKS_AT_ONCE);
+        let checks = stream::iter(files).map(async |file| {
+            let _turn = turns.take(file.size_bytes).await;
+            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key)).await?;
+            anyhow::Ok((file, kept.is_some()))
+        });
+        let at_once = within_open_files(CHECKS_AT_ONCE * SMALL_PER_LARGE);
+        checks.buffered(at_once).try_collect().await.map(Self)
+    }
+
+    fn sizes_to_send(&self) -> Vec<u64> {
+        self.0.iter().filter(|(_, is_saved)| !is_saved).map(|(file, _)| file.size_bytes).collect()
+    }
+
+    /// `put --dry-run`.
+    pub(super) async fn rehearse(
+        &self,
+        s3: &S3,
+        failures: Vec<anyhow::Error>,
+        out: Output,
+    ) -> Result<()> {
+        for (Local { path, place, size_bytes, .. }, is_saved) in &self.0 {
+            let line = json!({
+                "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
+                "skipped": is_saved, "dry_run": true,
+            });
+            let verb = if *is_saved { "would skip" } else { "would save" };
+            out.show(line, format_args!("{verb} {place} ({})", size(*size_bytes)))?;
+        }
+        let sizes = self.sizes_to_send();
+        let quote = s3.quote(&sizes).await?;
+        note(format_args!(
+            "dry run: {} ({}) would be sent, for {}; you have {}",
+            count(sizes.len() as u64, "file"),
+            size(sizes.iter().sum()),
+            count(quote.price.0, "credit"),
+            count(quote.balance.0, "credit")
+        ));
+        self.verdict(&quote, failures)
+    }
+
+    /// Fails if the credit is short, or if some entry could not be saved.
+    fn verdict(&self, quote: &Quote, failures: Vec<anyhow::Error>) -> Result<()> {
+        let &Quote { price, balance, ref outlook, .. } = quote;
         ensure!(
             price <= balance,
             "that is more than you have: ask whoever runs the gateway for credit"
@@ -68,6 +125,6 @@ impl AskQuote {
              the gateway for credit",
             count(outlook.reserve.0, "credit")
         );
-        fail_if_any(files.iter().map(|_| Ok(())).chain(failures.into_iter().map(Err)))
+        fail_if_any(self.0.iter().map(|_| Ok(())).chain(failures.into_iter().map(Err)))
     }
 }

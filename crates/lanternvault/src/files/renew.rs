@@ -241,7 +241,7 @@ impl Listing {
         let new = self.fetch(listed).await?;
 
         let reading = self.reads.acquire().await?;
-        if self.kept.files.contains_key(&listed.key) {
+        if self.kept.files.get(&listed.key).is_some_and(|own| !own.is_unchecked) {
             check_same(&self.reader, &old, &new).await?;
         } else {
             // Audits rely on a kept receipt having been checked against its bytes at least once.

@@ -11,7 +11,7 @@ use protocol::calls::question::Now;
 use protocol::{Form, Receipt, Stale, Window};
 use tokio::time::{Instant, sleep};
 
-use crate::options::ASK_TIMEOUT;
+use crate::options::{ASK_TIMEOUT, Trust};
 use crate::output::note;
 
 /// A retry may join a save that began earlier, by up to one part in this many of a term.
@@ -35,6 +35,12 @@ impl Upkeep {
         let least_end = now.after(term - term.div_ceil(SLACK_TERM_PARTS));
         let health = HealthChecker::new(Reader::new(network.clone()), ASK_TIMEOUT);
         Ok(Self { network, health, least_end, has_noted_a_wait: Cell::new(false) })
+    }
+
+    /// `None` if no genesis is named, so that there are no verifiers to ask.
+    pub(super) async fn if_named(trust: &Trust) -> Result<Option<Self>> {
+        let Some(network) = trust.visit()? else { return Ok(None) };
+        Self::new(network).await.map(Some)
     }
 
     pub(super) async fn keeps(&self, receipt: &Receipt) -> Result<bool> {

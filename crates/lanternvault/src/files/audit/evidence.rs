@@ -249,7 +249,8 @@ impl Auditor {
             version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
-            checksums_checked: problem.is_none() && (kept.is_some() || hashed.is_some()),
+            checksums_checked: problem.is_none()
+                && (kept.is_some_and(|own| !own.is_unchecked) || hashed.is_some()),
             problem,
             sha256_computed: hashed.as_ref().map(|it| it.computed),
             sha256: entry.label.sha256.or(hashed.map(|it| it.sha256)),

@@ -1,0 +1,305 @@
+//! `receipts`: keeps the receipts of files that other tools saved, and downloads none of the files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use client::health::Footprint;
+use client::s3::{Listed, S3, Stamp};
+use daemon::lock;
+use daemon::words::grouped;
+use futures::{StreamExt, stream};
+use glob::Pattern;
+use metadata::Metadata;
+use protocol::Receipt;
+use serde_json::json;
+
+use super::contents::{Likeness, OLDER, likeness};
+use super::drawer::{Kept, OwnDrawer};
+use super::kept::{Damage, Own};
+use super::local::{Local, Selection, Walked, exclusion};
+use super::progress::Progress;
+use super::receipt::check_file;
+use super::retry::despite_refusals;
+use super::transfer::{TransferOptions, accept};
+use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
+use super::upkeep::Upkeep;
+use super::{CHECKS_AT_ONCE, Place};
+use crate::options::check_complete;
+use crate::output::{Output, count, note};
+
+/// A large file is at least this many times the size of its receipt.
+const FILE_BYTES_PER_RECEIPT_BYTE: u64 = 1024;
+
+const NO_VERIFIERS: &str = "cannot ask the verifiers whether the files are kept. To collect the \
+    receipts without that check, name no genesis and pass --network-key";
+const UNLISTED: &str = "you have a receipt for it, but the gateway does not list it, and so will \
+    not renew it. If it was meant to go, pass --accept-deletions; if not, `get` your receipt and \
+    save the file again";
+const OVERWRITTEN: &str = "the gateway shows a version that may have other bytes than your last \
+    receipt, so its receipt was not kept. Pass --data with your own copy, or --accept-changes to \
+    take the gateway's word";
+
+#[derive(Args)]
+pub(crate) struct Collect {
+    /// A file, a folder or a whole bucket.
+    #[arg(value_name = "s3://BUCKET/PREFIX")]
+    place: Place,
+    /// Your own copy of that file or folder. Each file in it must have a receipt for its bytes.
+    // It shows that the network saved your bytes, where a checksum is only the gateway's word. Off
+    // by default, since it needs the files. Use it whenever you still have them. The gain was not
+    // measured. See journal/collecting-receipts.md.
+    #[arg(long, value_name = "PATH")]
+    data: Option<PathBuf>,
+    /// Leave out of --data the files and folders that match, as `put` does. Repeatable.
+    #[arg(long, value_name = "GLOB", value_parser = exclusion, requires = "data")]
+    exclude: Vec<Pattern>,
+    /// Keep the receipt of the version that the gateway shows, even if yours is for other bytes.
+    // It lets you follow a colleague's overwrite. Off by default, since a gateway could then replace
+    // a file unnoticed. Use it once you know that the change was meant. The gain was not measured.
+    // See journal/collecting-receipts.md.
+    #[arg(long)]
+    accept_changes: bool,
+    /// Record that the files which you have receipts for, and the gateway no longer lists, were
+    /// meant to go.
+    // The same for a deletion, as after `aws s3 sync --delete`.
+    #[arg(long)]
+    accept_deletions: bool,
+    #[command(flatten)]
+    options: TransferOptions,
+}
+
+struct Collector {
+    s3: S3,
+    drawer: OwnDrawer,
+    /// As they were when the command began.
+    kept: Kept,
+    /// With no verifiers to ask, only the receipts themselves are checked.
+    upkeep: Option<Upkeep>,
+    /// The lab's own copies, by key.
+    copies: BTreeMap<String, Local>,
+    accepts_changes: bool,
+    fetches: Turns,
+    comparisons: Turns,
+}
+
+/// What became of one file's receipt.
+struct Collected {
+    path: PathBuf,
+    was_here: bool,
+    is_checked_against_data: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    new: u64,
+    old: u64,
+    unchecked: u64,
+}
+
+impl Collect {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (s3, place) = (self.options.endpoint.connect()?, &self.place);
+        let Walked { files: copies, mut failures, .. } = match &self.data {
+            Some(path) => Selection::copies_of(place, path, &self.exclude)?,
+            None => Walked::default(),
+        };
+        let drawer = self.options.own_drawer()?;
+        drawer.check_gateway(&s3).await?;
+        let upkeep = Upkeep::if_named(&self.options.trust).await.context(NO_VERIFIERS)?;
+        // A file that is saved between these two must not look as if it were missing.
+        let kept = drawer.own(place);
+        let files = despite_refusals(async || place.listed(&s3).await).await;
+        let files = files.with_context(|| place.to_string())?;
+        let collector = Collector {
+            s3,
+            drawer,
+            kept,
+            upkeep,
+            copies: copies.into_iter().map(|it| (it.place.key.clone(), it)).collect(),
+            accepts_changes: self.accept_changes,
+            fetches: Turns::new(CHECKS_AT_ONCE),
+            comparisons: Turns::new(CHECKS_AT_ONCE),
+        };
+        if collector.kept.files.is_empty() {
+            place.check_some(&files)?;
+        }
+        failures.extend(self.check_unlisted(&collector, &files).await?);
+
+        let size_of = |file: &Listed| file.size_bytes.unwrap_or_default();
+        let (progress, totals) = (Progress::new(files.iter().map(size_of)), Mutex::default());
+        let outcomes = stream::iter(&files).map(async |listed| {
+            let (file, _share) =
+                (place.with_key(listed.key.clone()), progress.share(size_of(listed)));
+            let collected = collector.collect(&file, listed).await.with_context(|| file.clone())?;
+            collected.count_in(&mut lock(&totals));
+            progress.aside(|| collected.show(&file, out))
+        });
+        let outcomes =
+            outcomes.buffer_unordered(within_open_files(CHECKS_AT_ONCE * SMALL_PER_LARGE));
+        let outcome = progress.follow(outcomes.chain(stream::iter(failures).map(Err))).await;
+        collector.drawer.sync()?;
+        lock(&totals).tell(&collector.drawer);
+        outcome?;
+        check_complete(&collector.s3).context("there may be more receipts than were collected")
+    }
+
+    /// The failures of the files that the lab knows of, and the gateway does not list.
+    async fn check_unlisted(
+        &self,
+        Collector { s3, drawer, kept, copies, .. }: &Collector,
+        files: &[Listed],
+    ) -> Result<Vec<anyhow::Error>> {
+        let listed = BTreeSet::from_iter(files.iter().map(|file| file.key.as_str()));
+        let mut missing = drawer.missing(kept, |key| listed.contains(key), s3).await;
+        let is_current = !s3.saw_read_only() && !s3.saw_incomplete();
+        if self.accept_deletions && is_current && !missing.is_empty() {
+            drawer.confirm_tenant(s3, &self.place, files).await?;
+            // A file that the lab still has is not one that its sync deleted.
+            for file in missing.extract_if(.., |file| !copies.contains_key(&file.key)) {
+                drawer.note_deletion(&kept.files[&file.key])?;
+                note(format_args!("recorded the deletion of {file}"));
+            }
+        }
+        let missing = BTreeSet::from_iter(missing);
+        let unsaved = copies
+            .values()
+            .filter(|it| !listed.contains(&*it.place.key) && !missing.contains(&it.place));
+        let unsaved = unsaved.map(|Local { path, place, .. }| {
+            anyhow!("{} is not saved as {place}: upload it, or pass --exclude", path.display())
+        });
+        let damaged = kept.damage_apart_from(&self.place, files, drawer).map(Damage::error);
+        let unlisted = missing.iter().map(|file| anyhow!("{file}: {UNLISTED}"));
+        Ok(unlisted.chain(unsaved).chain(damaged).collect())
+    }
+}
+
+impl Collector {
+    async fn collect(&self, file: &Place, listed: &Listed) -> Result<Collected> {
+        if let Some(damage) = self.kept.damage_to(file, &self.drawer) {
+            return Err(damage.error());
+        }
+        let (own, copy) = (self.kept.files.get(&file.key), self.copies.get(&file.key));
+        // A gateway that rescues a file keeps its version, so only the proofs show the need of a
+        // new receipt.
+        if let Some(own) = own.filter(|own| is_up_to_date(own, listed, copy))
+            && self.is_kept(&own.receipt).await?
+        {
+            let (path, is_checked_against_data) = (own.path.clone(), !own.is_unchecked);
+            return Ok(Collected { path, was_here: true, is_checked_against_data });
+        }
+
+        let size_bytes = listed.size_bytes.unwrap_or_default();
+        let _turn = self.fetches.take(size_bytes / FILE_BYTES_PER_RECEIPT_BYTE).await;
+        let shown = file.receipt_despite_outages(&self.s3).await?;
+        let shown = self.check(shown, copy).await.context("its receipt was not kept")?;
+        self.drawer.check_tenant(&shown)?;
+        if let Some(own) = own.filter(|_| !self.accepts_changes) {
+            ensure!(!own.outdates(&shown), "{OLDER}: save it again, or pass --accept-changes");
+            ensure!(
+                copy.is_some() || likeness(&own.receipt, &shown) == Likeness::Same,
+                OVERWRITTEN
+            );
+            own.warn_if_back(&shown);
+        }
+        match self.is_kept(&shown).await {
+            Ok(true) => self.keep(shown, own, copy.is_some()).await,
+            unproven => {
+                // Its nodes may come back, and then nothing else could read it.
+                if own.is_none() {
+                    self.keep(shown, None, copy.is_some()).await?;
+                }
+                unproven?;
+                bail!("no replica of it is being proved, so keep your own copy: `audit` says why")
+            }
+        }
+    }
+
+    async fn check(&self, shown: Receipt, copy: Option<&Local>) -> Result<Receipt> {
+        let checker = self.drawer.checker.clone();
+        let Some(Local { path, size_bytes, .. }) = copy else {
+            return Ok(daemon::blocking(move || checker.verify(&shown).map(|()| shown)).await?);
+        };
+        let (_turn, stamp) = (self.comparisons.take(*size_bytes).await, Stamp::of(path)?);
+        let shown = check_file(shown, &checker, path).await;
+        ensure!(Stamp::of(path)? == stamp, "{} is still being written", path.display());
+        shown.with_context(|| {
+            format!("{} is not shown to be saved, so upload it again", path.display())
+        })
+    }
+
+    async fn is_kept(&self, receipt: &Receipt) -> Result<bool> {
+        let Some(upkeep) = &self.upkeep else { return Ok(true) };
+        upkeep.has_a_copy_of(&Footprint::of(receipt)).await
+    }
+
+    async fn keep(&self, shown: Receipt, own: Option<&Own>, has_copy: bool) -> Result<Collected> {
+        let vouches =
+            |own: &Own| !own.is_unchecked && likeness(&own.receipt, &shown) == Likeness::Same;
+        let is_checked_against_data = has_copy || own.is_some_and(vouches);
+        let path = if is_checked_against_data {
+            accept(&self.drawer, &shown, own).await?
+        } else {
+            let (drawer, own) = (self.drawer.clone(), own.cloned());
+            daemon::blocking(move || drawer.accept_unchecked(&shown, own.as_ref())).await?
+        };
+        if has_copy && own.is_some_and(|own| own.path == path) {
+            // If this fails, the next run only compares the file again.
+            _ = File::open(&path).and_then(|it| it.set_modified(SystemTime::now()));
+        }
+        Ok(Collected { path, was_here: false, is_checked_against_data })
+    }
+}
+
+/// Whether the lab's receipt is for the listed version, and was checked after its copy last changed.
+fn is_up_to_date(own: &Own, listed: &Listed, copy: Option<&Local>) -> bool {
+    let entry = &own.receipt.claim.entry;
+    let is_listed = Metadata::of(&entry.label).is_ok_and(|saved| {
+        let etag = listed.etag.as_deref().map(|it| it.trim_matches('"'));
+        listed.modified.map(|it| it.as_second()) == Some(saved.modified_ms / 1000)
+            && etag == saved.kind.file().map(|file| file.etag.as_str())
+    });
+    // No program can set a file's ctime back, as `cp -p` does its mtime.
+    let is_compared = |copy: &Local| match (copy.path.metadata(), own.path.metadata()) {
+        (Ok(copy), Ok(receipt)) if !own.is_unchecked && copy.len() == entry.size_bytes() => {
+            (copy.ctime(), copy.ctime_nsec()) < (receipt.mtime(), receipt.mtime_nsec())
+        }
+        _ => false,
+    };
+    is_listed && !own.is_deleted && copy.is_none_or(is_compared)
+}
+
+impl Collected {
+    fn count_in(&self, totals: &mut Totals) {
+        totals.old += u64::from(self.was_here);
+        totals.new += u64::from(!self.was_here);
+        totals.unchecked += u64::from(!self.is_checked_against_data);
+    }
+
+    fn show(&self, file: &Place, out: Output) -> Result<()> {
+        let line = json!({
+            "url": file.to_string(), "receipt": self.path.to_string_lossy(),
+            "skipped": self.was_here, "data_checked": self.is_checked_against_data,
+        });
+        let verb = if self.was_here { "already had" } else { "collected" };
+        out.show(line, format_args!("{verb} {}", file.to_string().replace(char::is_control, "?")))
+    }
+}
+
+impl Totals {
+    fn tell(&self, drawer: &OwnDrawer) {
+        let (new, old) = (count(self.new, "receipt"), grouped(self.old));
+        note(format_args!("collected {new} and already had {old}, in {}", drawer.folder.display()));
+        if self.unchecked > 0 {
+            note(format_args!(
+                "the checksums of {} are the gateway's word: --data compares them with your own copy",
+                count(self.unchecked, "file")
+            ));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What a nightly job needs: a dry run, and the receipts of files that another tool saved.
+
+use std::cell::RefCell;
+use std::fs;
+
+use futures::future::join_all;
+use protocol::Credits;
+use rig::{Process, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use serde_json::Value;
+
+use crate::clients::{assert_same, write_folder};
+use crate::damage::three_nodes;
+use crate::interceptor::{Verdict, intercepted};
+use crate::labs::not_skipped;
+use crate::s3::usage;
+
+const COLLECT: [&str; 2] = ["receipts", "s3://survey/run"];
+const COMPARE: [&str; 3] = ["receipts", "s3://survey/run", "--data=in"];
+
+async fn sync(rig: &Rig) {
+    rig.aws(["s3", "sync", "--delete", "in", "s3://survey/run"]).await.ok();
+}
+
+async fn synced(setup: Setup) -> Rig {
+    let rig = setup.start().await;
+    write_folder(&rig);
+    rig.s3().ensure_bucket("survey").await.unwrap();
+    sync(&rig).await;
+    rig
+}
+
+/// Runs a command, and gives the requests that it made for single files.
+async fn requests_for_files(rig: &Rig, args: &[&str]) -> Vec<String> {
+    let seen = RefCell::new(Vec::new());
+    let judge = |line: &str| {
+        seen.borrow_mut().extend(line.contains(" /survey/run/").then(|| line.to_owned()));
+        Verdict::Carry
+    };
+    intercepted(rig, args, judge).await.ok();
+    seen.take()
+}
+
+#[track_caller]
+fn assert_names(ran: &Ran, failure: &str) {
+    assert!(!ran.succeeded && ran.stderr.contains(failure), "{}", ran.stderr);
+}
+
+/// How many files' checksums an audit that reads nothing takes as checked.
+async fn checked_in_audit(rig: &Rig) -> usize {
+    _ = rig.cli(["audit", "s3://survey/run", "--quick"]).await;
+    let report: Value = serde_json::from_slice(&fs::read(rig.path("audit.json")).unwrap()).unwrap();
+    let files = report["files"].as_array().unwrap();
+    assert_eq!(files.len(), 5);
+    files.iter().filter(|file| file["checksums_checked"] == true).count()
+}
+
+async fn receipts_are_collected_once_and_restore_the_folder(postgres: bool) {
+    let rig = synced(Setup { postgres, ..Setup::default() }).await;
+    let requests = requests_for_files(&rig, &COLLECT).await;
+    assert!(
+        requests.len() >= 5 && requests.iter().all(|it| it.contains("receipt=")),
+        "{requests:?}"
+    );
+    assert_eq!(requests_for_files(&rig, &COLLECT).await, [""; 0]);
+    assert_eq!(checked_in_audit(&rig).await, 0);
+
+    assert_eq!(not_skipped(&rig, &COMPARE).await.len(), 5);
+    assert_eq!(requests_for_files(&rig, &COMPARE).await, [""; 0]);
+    assert_eq!(checked_in_audit(&rig).await, 5);
+
+    fs::write(rig.path("in/one byte"), "now longer").unwrap();
+    fs::remove_file(rig.path("in/empty")).unwrap();
+    sync(&rig).await;
+    let blind = rig.cli(COLLECT).await;
+    assert_names(&blind, "one byte: the gateway shows a version that may have other bytes");
+    assert_names(&blind, "empty: you have a receipt for it, but the gateway does not list it");
+    let nightly = [&COMPARE[..], &["--accept-deletions"]].concat();
+    assert_eq!(not_skipped(&rig, &nightly).await, ["s3://survey/run/one byte"]);
+
+    let line: Value = rig.cli(["receipts", "s3://survey/run/one byte", "--json"]).await.json();
+    let (receipts, _) = line["receipt"].as_str().unwrap().rsplit_once('/').unwrap();
+    rig.gateways()[0].kill().await;
+    rig.cli(["get", receipts, "out"]).await.ok();
+    assert_same(&rig, "in", "out").await;
+}
+
+#[tokio::test]
+async fn receipts_are_collected_once_and_restore_the_folder_in_sqlite() {
+    receipts_are_collected_once_and_restore_the_folder(false).await;
+}
+
+#[tokio::test]
+async fn receipts_are_collected_once_and_restore_the_folder_in_postgres() {
+    receipts_are_collected_once_and_restore_the_folder(true).await;
+}
+
+#[tokio::test]
+async fn collecting_fails_for_a_copy_that_is_not_saved_and_for_files_that_are_not_proved() {
+    let rig = synced(three_nodes()).await;
+    rig.cli(["receipts", "s3://survey/ru"]).await.fails_with("no file or folder");
+    rig.cli(["receipts", "s3://survey/run", "--data=absent"]).await.fails_with("check the path");
+    rig.cli(COMPARE).await.ok();
+
+    let changed = rig.path("in/deep/segment");
+    let modified = fs::metadata(&changed).unwrap().modified().unwrap();
+    fs::write(&changed, random_bytes(64 << 10)).unwrap();
+    fs::File::open(&changed).unwrap().set_modified(modified).unwrap();
+    fs::write(rig.path("in/new.tmp"), "never sent").unwrap();
+    let ran = rig.cli(COMPARE).await;
+    assert_names(&ran, "in/deep/segment is not shown to be saved");
+    assert_names(&ran, "in/new.tmp is not saved as s3://survey/run/new.tmp");
+    rig.cli([&COMPARE[..], &["--exclude=*.tmp", "--exclude=segment"]].concat()).await.ok();
+
+    rig.s3().put("survey", "run/empty", random_bytes(10)).await.unwrap();
+    let trusting = [&COLLECT[..], &["--accept-changes"]].concat();
+    assert_eq!(not_skipped(&rig, &trusting).await, ["s3://survey/run/empty"]);
+    assert_eq!(checked_in_audit(&rig).await, 4);
+
+    join_all(rig.nodes().iter().map(Process::kill)).await;
+    wait_for("the loss to show", async || !rig.cli(COLLECT).await.succeeded).await;
+}
+
+#[tokio::test]
+async fn a_dry_run_names_what_put_then_sends_and_changes_nothing() {
+    let rig = Setup::default().start().await;
+    write_folder(&rig);
+    let put = ["put", "in", "s3://survey/run", "--exclude=empty", "--receipts=kept"];
+    let (dry_run, unused) = ([&put[..], &["--dry-run"]].concat(), usage(&rig));
+    assert_eq!(not_skipped(&rig, &dry_run).await.len(), 4);
+    assert!(!rig.s3().buckets().await.unwrap().contains(&"survey".into()));
+    assert!(usage(&rig) == unused && !rig.path("kept").exists());
+
+    assert_eq!(not_skipped(&rig, &put).await.len(), 4);
+    fs::write(rig.path("in/deep/segment"), random_bytes(64 << 10)).unwrap();
+    for args in [&dry_run[..], &put[..]] {
+        assert_eq!(not_skipped(&rig, args).await, ["s3://survey/run/deep/segment"]);
+    }
+
+    let (key, _) = rig.add_tenant("poor", Credits(1));
+    let mut poor = rig.command(binary());
+    poor.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(poor.args(["put", "-n", "in", "s3://survey"])).await.fails_with("more than you have");
+}
