@@ -50,7 +50,9 @@ async fn a_labs_page_shows_its_credit_and_fresh_proofs_and_nothing_hostile_runs_
     s3.put(BUCKET, "priced", random_bytes(10_000)).await.unwrap();
     let pair = |key: AccessKey| json!([key.id, key.secret.expose()]);
     let scoped = |access, bucket| {
-        let issue = |tenants: &mut Tenants| tenants.issue_key("lab", Scope { access, bucket });
+        let issue = |tenants: &mut Tenants| {
+            tenants.issue_key("lab", Scope { access, bucket, ..Scope::default() })
+        };
         pair(Tenants::edit(&config(&rig).tenants_file, issue).unwrap())
     };
     let nodes = rig.nodes().into_iter().map(|node| node.pid().unwrap().as_raw_nonzero());
@@ -63,6 +65,13 @@ async fn a_labs_page_shows_its_credit_and_fresh_proofs_and_nothing_hostile_runs_
         "term_s": (rig.profile().window() * rig.profile().term_windows).as_secs(),
     });
     Ran::of(python(&rig, "lab_page").env("GIVEN", given.to_string())).await.ok();
+}
+
+#[tokio::test]
+async fn a_lab_manages_its_account_on_its_page() {
+    let rig = three_nodes().start().await;
+    rig.save("run 1/file", &random_bytes(10_000)).await;
+    Ran::of(python(&rig, "lab_office").env("GIVEN", r#"{"ends_s": 0}"#)).await.ok();
 }
 
 #[tokio::test]

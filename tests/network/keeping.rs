@@ -240,7 +240,7 @@ async fn a_gateway_that_is_cut_off_from_the_verifiers_holds_up_no_other() {
 async fn a_write_only_key_saves_a_lost_file_again_but_not_one_that_is_kept() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
-    let scope = Scope { access: Access::WriteOnly, bucket: None };
+    let scope = Scope { access: Access::WriteOnly, bucket: None, ..Scope::default() };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     let credentials = Credentials::new(&key.id, key.secret.expose());
     let instrument = S3::new(&rig.s3_endpoint(0), credentials).unwrap();

@@ -28,6 +28,7 @@ mod gateway_faults;
 mod gateways;
 mod hostile;
 mod interceptor;
+mod issued_keys;
 mod keeping;
 mod keyless;
 mod labs;

@@ -264,7 +264,7 @@ async fn nothing_counts_as_saved_or_deleted_under_another_tenant_s_name() {
         as_other(command).await.fails_with(ANOTHER_TENANT);
     }
     // A key that may only read one bucket is not told its tenant, so its receipts must show it.
-    let scope = Scope { access: Access::ReadOnly, bucket: Some(BUCKET.into()) };
+    let scope = Scope { access: Access::ReadOnly, bucket: Some(BUCKET.into()), ..Scope::default() };
     let reader =
         Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("other", scope)).unwrap();
     let accept = ["audit", "s3://lab", "--accept-deletions", "--receipts=kept"];
@@ -415,7 +415,7 @@ async fn receipts_behind_a_link_count_and_one_that_leads_nowhere_fails_the_audit
 #[tokio::test]
 async fn a_deletion_with_a_new_access_key_counts_for_the_tenant_s_other_keys() {
     let rig = with_a_kept_receipt().await;
-    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let scope = Scope { access: Access::ReadWrite, bucket: None, ..Scope::default() };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     let mut rm = rig.command(binary());
     rm.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
@@ -436,7 +436,7 @@ async fn a_deletion_with_a_new_access_key_counts_although_another_tenant_has_the
     let as_other = async |args: &[&str]| with_key(&other.id, other.secret.expose(), args).await;
     as_other(&["put", "filed", "s3://lab/file", "--tenant=other"]).await.ok();
 
-    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let scope = Scope { access: Access::ReadWrite, bucket: None, ..Scope::default() };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     with_key(&key.id, key.secret.expose(), &["rm", "s3://lab/file"]).await.ok();
     keeping(&rig, &AUDIT).await.ok();
@@ -487,7 +487,7 @@ async fn a_key_that_has_only_ever_audited_watches_files_as_the_first_key_does() 
         command.env("AWS_ACCESS_KEY_ID", id).env("AWS_SECRET_ACCESS_KEY", secret);
         Ran::of(command.args(args).arg("--receipts=kept")).await
     };
-    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let scope = Scope { access: Access::ReadWrite, bucket: None, ..Scope::default() };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     let as_second = async |args: &[&str]| with_key(&key.id, key.secret.expose(), args).await;
     let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
@@ -519,7 +519,7 @@ async fn accepting_deletions_never_sets_aside_the_receipt_of_a_file_that_is_list
         command.env("AWS_ACCESS_KEY_ID", id).env("AWS_SECRET_ACCESS_KEY", secret);
         Ran::of(command.args(args).arg("--receipts=kept")).await
     };
-    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let scope = Scope { access: Access::ReadWrite, bucket: None, ..Scope::default() };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     let as_second = async |args: &[&str]| with_key(&key.id, key.secret.expose(), args).await;
     let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));

@@ -73,6 +73,9 @@ enum Command {
     Renew(files::Renew),
     /// Show who wrote, deleted and read what, oldest first.
     Log(files::ShowLog),
+    /// Issue, list and revoke your lab's keys for collaborators and instruments.
+    #[command(subcommand)]
+    AccessKey(files::AccessKeys),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),
@@ -131,6 +134,7 @@ impl Command {
             Self::Renewal(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,
             Self::Log(command) => command.run(out).await,
+            Self::AccessKey(command) => command.run(out).await,
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
             Self::Dashboard(command) => command.run(out).await,

@@ -34,7 +34,7 @@ pub enum Failure {
     NoRoom,
     #[error("other uploads fill the gateway's disk; try again")]
     Crowded { wanted_bytes: u64 },
-    #[error("this access key was revoked or changed while the request was under way")]
+    #[error("this access key expired, or was revoked or changed, while the request was under way")]
     Revoked,
     #[error("another write to this key is being saved; try again")]
     Contended,

@@ -1,4 +1,4 @@
-//! Our additions to S3. All are signed, and all but `overview` are answered in JSON.
+//! Our additions to S3. All are signed, and all but `overview` are answered in JSON by default.
 //!
 //! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt. With `?receipt=sealed` it has the
 //!   file sealed, and waits for the receipt that shows it.
@@ -9,6 +9,8 @@
 //! - `GET /bucket?renewal`: whether its files are renewed. `PUT /bucket?renewal=on` or `off`
 //!   switches that, and `POST /bucket?renewal` renews those that are due.
 //! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
+//! - `GET /?access-keys[&format=html]`: the tenant's keys. `DELETE /?access-keys&id=…` revokes one, and
+//!   `POST /?access-keys&access=…&until=…[&bucket=…[&prefix=…]][&name=…]` issues one.
 
 use std::sync::Arc;
 
@@ -38,6 +40,9 @@ enum Addition {
     PutRenewal,
     Renew,
     Overview,
+    ListKeys,
+    IssueKey,
+    RevokeKey,
     /// A signed request for which `s3s` has no operation. It comes here to be logged and refused.
     Unknown,
 }
@@ -55,6 +60,9 @@ impl Addition {
             (Method::PUT, "renewal", Self::PutRenewal),
             (Method::POST, "renewal", Self::Renew),
             (Method::GET, "overview", Self::Overview),
+            (Method::GET, "access-keys", Self::ListKeys),
+            (Method::POST, "access-keys", Self::IssueKey),
+            (Method::DELETE, "access-keys", Self::RevokeKey),
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         let has_any = |names: &[&str]| names.iter().any(|name| parameter(uri, name).is_some());
@@ -81,6 +89,9 @@ impl Addition {
             Self::PutRenewal => "PutRenewal",
             Self::Renew => "Renew",
             Self::Overview => "Overview",
+            Self::ListKeys => "ListAccessKeys",
+            Self::IssueKey => "IssueAccessKey",
+            Self::RevokeKey => "RevokeAccessKey",
             Self::Unknown => "UnknownOperation",
         }
     }
@@ -113,7 +124,10 @@ impl S3Route for Api {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => return Box::pin(self.receipt(&request, sealed)).await,
             Addition::AccessLog => return self.access_log(&request).await,
+            Addition::ListKeys => return self.list_keys(&request),
             Addition::Unknown => return Err(unknown()),
+            Addition::IssueKey => serde_json::to_vec(&Box::pin(self.issue_key(&request)).await?),
+            Addition::RevokeKey => serde_json::to_vec(&Box::pin(self.revoke_key(&request)).await?),
             Addition::Deletions => serde_json::to_vec(&self.deletion_ids(&request).await?),
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
             Addition::ListEnds => serde_json::to_vec(&self.dated_page(&request).await?),
@@ -188,16 +202,15 @@ impl Api {
             ["prefix", "after"].map(|name| parameter(&request.uri, name).unwrap_or_default());
         let html = match path(&request.uri)?.get_bucket_name() {
             Some(name) => {
-                lab_page::folder(store, self.bucket(request, name).await?, &prefix, &after).await?
+                let bucket = self.bucket(request, name).await?;
+                lab_page::folder(store, &caller.scope, bucket, &prefix, &after).await?
             }
             None => {
                 let holder = (caller.tenant.as_str(), &caller.scope);
                 lab_page::account(store, holder, caller.sees_credit(), &after).await?
             }
         };
-        let mut response = S3Response::new(html.into_string().into());
-        response.headers.insert(CONTENT_TYPE, HeaderValue::from_static(lab_page::HTML));
-        Ok(response)
+        Ok(in_html(html))
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {
@@ -210,10 +223,24 @@ impl Api {
     }
 }
 
-fn in_json(json: serde_json::Result<Vec<u8>>) -> S3Result<S3Response<Body>> {
-    let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
-    response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-    Ok(response)
+pub(crate) fn in_json(json: serde_json::Result<Vec<u8>>) -> S3Result<S3Response<Body>> {
+    Ok(with_type("application/json", json.map_err(S3Error::internal_error)?))
+}
+
+pub(crate) fn in_html(html: maud::Markup) -> S3Response<Body> {
+    with_type(lab_page::HTML, html.into_string())
+}
+
+pub(crate) fn with_type(media_type: &'static str, body: impl Into<Body>) -> S3Response<Body> {
+    let mut response = S3Response::new(body.into());
+    response.headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+    response
+}
+
+/// For a request about the whole tenant, which its sender must not take to be about one bucket.
+pub(crate) fn check_names_no_bucket(request: &S3Request<Body>) -> S3Result {
+    let is_root = path(&request.uri)?.is_root();
+    is_root.then_some(()).ok_or_else(|| s3_error!(InvalidRequest, "name no bucket in the path"))
 }
 
 fn addition(request: &S3Request<Body>) -> S3Result<Addition> {

@@ -118,6 +118,7 @@ impl Api {
             // Every field is named, so that a condition added to `s3s` cannot go unnoticed.
             let ObjectIdentifier { key, version_id, e_tag, size, last_modified_time } =
                 batch.objects[index].clone();
+            caller.check_covers(&bucket.name, &key)?;
             let etag = e_tag.map(ETagCondition::ETag);
             let target = Target { version_id, etag, size, modified: last_modified_time, id: None };
             let _turn = self.batched_keys.take(caller, u64::MAX).await;

@@ -56,7 +56,7 @@ use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 
-use self::access::AnonymousLimits;
+use self::access::{AnonymousLimits, KeyEdits};
 pub use self::access_log::{AccessLog, AccessRecord};
 use self::pace::Holders;
 use self::rations::Rations;
@@ -79,6 +79,7 @@ struct Api {
     /// The bodies that are on their way to the spool.
     arriving: Arc<Holders>,
     anonymous: Arc<AnonymousLimits>,
+    key_edits: Arc<KeyEdits>,
     prefetcher: Option<Arc<Prefetcher>>,
 }
 
@@ -106,6 +107,7 @@ impl Api {
             batched_keys,
             arriving,
             anonymous,
+            key_edits: Arc::default(),
             prefetcher,
         }
     }
@@ -142,6 +144,7 @@ impl Api {
         bucket: &str,
         key: &str,
     ) -> S3Result<Name> {
+        Caller::of(&request.extensions)?.check_covers(bucket, key)?;
         Ok(self.known_bucket(request, bucket).await?.key(key))
     }
 }

@@ -24,6 +24,36 @@ pub(crate) enum Need {
     Administer,
 }
 
+/// Which of a bucket's files an operation concerns. A key for one folder must cover them all.
+pub(crate) enum Reach {
+    /// None, or only those in its body, which are checked one by one.
+    NoFile,
+    /// Those that begin with its `prefix` parameter.
+    Prefix,
+    /// The file in its path, or else the whole bucket.
+    Path,
+}
+
+impl Reach {
+    pub(crate) fn of(operation: &str) -> Self {
+        match operation {
+            "HeadBucket"
+            | "GetBucketLocation"
+            | "GetBucketVersioning"
+            | "GetRenewal"
+            | "CreateBucket"
+            | "DeleteObjects" => Self::NoFile,
+            "ListObjects"
+            | "ListObjectsV2"
+            | "ListObjectVersions"
+            | "ListMultipartUploads"
+            | "ListEnds"
+            | "Overview" => Self::Prefix,
+            _ => Self::Path,
+        }
+    }
+}
+
 impl Need {
     /// Takes the name that S3 gives an operation, or that `additions` gives one of ours.
     pub(crate) fn of(operation: &str) -> Option<Self> {
@@ -66,6 +96,9 @@ impl Need {
             "Quote" => Self::Quote,
             "DeleteBucket"
             | "GetAccessLog"
+            | "ListAccessKeys"
+            | "IssueAccessKey"
+            | "RevokeAccessKey"
             | "PutBucketAcl"
             | "PutBucketCors"
             | "DeleteBucketCors"

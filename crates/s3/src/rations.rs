@@ -117,7 +117,7 @@ mod tests {
         let (rations, mut held, mut counts) = (Rations::default(), Vec::new(), Vec::new());
         for (id, access) in [Access::ReadOnly; 4].into_iter().chain([Access::ReadWrite]).enumerate()
         {
-            let scope = Scope { access, bucket: None };
+            let scope = Scope { access, bucket: None, ..Scope::default() };
             let (key_id, authority) = (Some(id.to_string()), Default::default());
             let caller =
                 Caller { tenant: "lab".into(), scope, key_id, authority, pace: Arc::default() };
@@ -154,7 +154,8 @@ mod tests {
         let (rations, mut held) = (Rations::default(), Vec::new());
         let caller = |tenant: &str, access| {
             let (authority, pace) = Default::default();
-            let (scope, key_id) = (Scope { access, bucket: None }, Some("key".into()));
+            let (scope, key_id) =
+                (Scope { access, bucket: None, ..Scope::default() }, Some("key".into()));
             Caller { tenant: tenant.into(), scope, key_id, authority, pace }
         };
         for tenant in ["one", "other"].repeat(64) {

@@ -30,6 +30,8 @@ pub(crate) struct Visit {
     pub(crate) public_read: OnceLock<PublicRead>,
     pub(crate) cors: OnceLock<Vec<CorsRule>>,
     pub(crate) is_refused: AtomicBool,
+    /// The access key that it issued or revoked.
+    pub(crate) target_key_id: OnceLock<String>,
 }
 
 /// On whose data a request acts, and within what limits.
@@ -64,8 +66,19 @@ pub(crate) type Permits = Arc<[OwnedSemaphorePermit; 2]>;
 impl Visit {
     pub(crate) fn new(address: IpAddr, pace: Arc<Pace>) -> Arc<Self> {
         let (id, arrived) = (rand::random(), Timestamp::now());
-        let (record, caller, public_read, cors, is_refused) = Default::default();
-        Arc::new(Self { id, arrived, address, pace, record, caller, public_read, cors, is_refused })
+        let (record, caller, public_read, cors, is_refused, target_key_id) = Default::default();
+        Arc::new(Self {
+            id,
+            arrived,
+            address,
+            pace,
+            record,
+            caller,
+            public_read,
+            cors,
+            is_refused,
+            target_key_id,
+        })
     }
 
     pub(crate) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
@@ -117,6 +130,18 @@ impl Caller {
     /// Upload ids can be guessed, and a completion's answer would confirm a guess at the parts.
     pub(crate) fn may_touch_upload_of(&self, depositor: Option<&str>) -> bool {
         self.depositor().is_none_or(|own| Some(own.as_str()) == depositor)
+    }
+
+    /// Fails if this name, or this prefix, is outside the key's folder.
+    pub(crate) fn check_covers(&self, bucket: &str, name: &str) -> S3Result {
+        if !self.scope.covers(name) {
+            let (scope, name) = (&self.scope, name.escape_debug());
+            return Err(s3_error!(
+                AccessDenied,
+                "this access key is {scope}, not for s3://{bucket}/{name}"
+            ));
+        }
+        Ok(())
     }
 
     /// The tenant's bucket of this name, whether or not it exists.

@@ -12,6 +12,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod issued;
 mod roster;
 mod scope;
 
@@ -23,8 +24,9 @@ use std::{fmt, io};
 use protocol::Credits;
 use serde::{Deserialize, Serialize};
 
+pub use issued::KeyInfo;
 pub use roster::{Authority, Roster};
-pub use scope::{Access, Scope};
+pub use scope::{Access, Prefix, Scope};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -64,6 +66,10 @@ pub struct Holder {
     /// What it may do.
     #[serde(default, skip_serializing_if = "Scope::is_unlimited")]
     pub scope: Scope,
+    /// Whom or what it is for.
+    pub name: Option<String>,
+    /// The key that issued it, unless the gateway's operator did.
+    pub issued_by: Option<String>,
 }
 
 /// What an S3 client signs with.
@@ -99,6 +105,27 @@ pub enum TenantError {
     NoSuchKey,
     #[error("that tenant was given only {0} credits; take back no more than that")]
     Overdrawn(Credits),
+    #[error(
+        "a prefix is a folder's name, such as run-17/raw, with no `*`, `.`, `..` or empty part"
+    )]
+    BadPrefix,
+    #[error("name the bucket that the folder is in")]
+    PrefixWithoutBucket,
+    #[error("write the date as 2030-01-31, or a moment as 2030-01-31T12:00:00Z")]
+    BadDate,
+    #[error("give the key a date that is in the future")]
+    NoFutureDate,
+    #[error("a key's name is one line of at most {} characters", issued::MAX_KEY_NAME_CHARS)]
+    BadKeyName,
+    #[error(
+        "a tenant can have {} keys that it issued itself; revoke some",
+        issued::MAX_ISSUED_KEYS
+    )]
+    TooManyKeys,
+    #[error("only a key with no limits can issue or revoke keys")]
+    HasLimits,
+    #[error("that key has no limits, so ask whoever runs the gateway to revoke it")]
+    OnlyOperatorRevokes,
 }
 
 impl Tenants {
@@ -177,18 +204,20 @@ impl Tenants {
     /// Makes one more access key for a tenant.
     pub fn issue_key(&mut self, name: &str, scope: Scope) -> Result<AccessKey, TenantError> {
         self.tenant(name)?;
-        if let Some(bucket) = scope.bucket.as_ref().filter(|it| !s3s::path::check_bucket_name(it)) {
-            return Err(TenantError::BadBucket(bucket.clone()));
-        }
-        let id = format!("LV{}", hex::encode_upper(rand::random::<[u8; 9]>()));
+        scope.check_bucket()?;
+        let (id, tenant) = (new_key_id(), name.into());
         let secret = Secret(hex::encode(rand::random::<[u8; 20]>()));
-        self.keys.insert(id.clone(), Holder { tenant: name.into(), secret: secret.clone(), scope });
+        let holder = Holder { tenant, secret: secret.clone(), scope, name: None, issued_by: None };
+        self.keys.insert(id.clone(), holder);
         Ok(AccessKey { id, secret })
     }
 
-    /// Makes an access key useless, along with every URL that it signed.
-    pub fn revoke_key(&mut self, id: &str) -> Result<(), TenantError> {
-        self.keys.remove(id).map(drop).ok_or(TenantError::NoSuchKey)
+    /// Makes an access key useless, along with every URL that it signed and every key that it
+    /// issued. Returns the ids of those keys.
+    pub fn revoke_key(&mut self, id: &str) -> Result<Vec<String>, TenantError> {
+        self.keys.remove(id).ok_or(TenantError::NoSuchKey)?;
+        let issued = self.keys.extract_if(.., |_, key| key.issued_by.as_deref() == Some(id));
+        Ok(issued.map(|(id, _)| id).collect())
     }
 
     /// Every tenant's name.
@@ -203,22 +232,24 @@ impl Tenants {
 
     /// The ids of a tenant's access keys.
     pub fn keys_of(&self, name: &str) -> impl Iterator<Item = &str> {
-        self.keys.iter().filter(move |(_, key)| key.tenant == name).map(|(id, _)| id.as_str())
+        let keys =
+            self.keys.iter().filter(move |(_, key)| key.tenant == name && self.is_backed(key));
+        keys.map(|(id, _)| id.as_str())
     }
 
     /// Whose access key this is, and its secret.
     pub fn owner_of(&self, id: &str) -> Option<(&str, &Secret)> {
-        self.keys.get(id).map(|key| (key.tenant.as_str(), &key.secret))
+        self.holder(id).map(|key| (key.tenant.as_str(), &key.secret))
     }
 
     /// The limits of an access key.
     pub fn scope_of(&self, id: &str) -> Option<&Scope> {
-        self.keys.get(id).map(|key| &key.scope)
+        self.holder(id).map(|key| &key.scope)
     }
 
-    /// The access key with this id.
+    /// The access key with this id. It may have expired.
     pub fn holder(&self, id: &str) -> Option<&Holder> {
-        self.keys.get(id)
+        self.keys.get(id).filter(|key| self.is_backed(key))
     }
 
     fn tenant(&mut self, name: &str) -> Result<&mut Tenant, TenantError> {
@@ -246,6 +277,10 @@ impl fmt::Debug for Secret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Secret(…)")
     }
+}
+
+fn new_key_id() -> String {
+    format!("LV{}", hex::encode_upper(rand::random::<[u8; 9]>()))
 }
 
 fn file_error(path: &Path) -> impl FnOnce(io::Error) -> TenantError {

@@ -59,14 +59,41 @@ impl Roster {
         Ok(latest.1.clone())
     }
 
-    /// Whether the key is still there, with the same tenant, secret and limits.
+    /// Whether the key is still there, with the same tenant, secret and limits, and has not expired.
     pub fn upholds(&self, authority: &Authority) -> Result<bool, TenantError> {
         let Some((key_id, holder)) = authority.0.as_deref() else { return Ok(true) };
-        Ok(self.now()?.holder(key_id) == Some(holder))
+        Ok(self.now()?.holder(key_id) == Some(holder) && !holder.scope.has_expired())
+    }
+
+    /// As [`Tenants::edit`]. It blocks.
+    pub fn edit<T>(
+        &self,
+        change: impl FnOnce(&mut Tenants) -> Result<T, TenantError>,
+    ) -> Result<T, TenantError> {
+        Tenants::edit(&self.path, change)
     }
 }
 
 fn stamp(path: &Path) -> Stamp {
     let file = path.metadata().ok()?;
     Some([file.ino().cast_signed(), file.len().cast_signed(), file.ctime(), file.ctime_nsec()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scope;
+
+    #[test]
+    fn a_request_that_outlasts_its_keys_date_is_not_upheld() {
+        let folder = tempfile::tempdir().unwrap();
+        let roster = Roster::open(folder.path().join("tenants.toml")).unwrap();
+        roster.edit(|it| it.enrol("lab", protocol::Credits::ZERO)).unwrap();
+        for (date, is_upheld) in [("9000-01-01", true), ("2001-01-01", false)] {
+            let scope = Scope { expires: Scope::parse_expiry(date).ok(), ..Scope::default() };
+            let id = roster.edit(|it| it.issue_key("lab", scope)).unwrap().id;
+            let authority = Authority::of(&id, roster.now().unwrap().holder(&id).unwrap());
+            assert_eq!(roster.upholds(&authority).unwrap(), is_upheld);
+        }
+    }
 }

@@ -53,6 +53,11 @@ pub enum S3Error {
 }
 
 impl S3Error {
+    /// Whether the access key may not do this.
+    pub fn is_denied(&self) -> bool {
+        matches!(self, Self::Answered { code, .. } if code == "AccessDenied")
+    }
+
     /// Whether the gateway refused: nothing was saved, and another try may do.
     pub fn is_refusal(&self) -> bool {
         // A slow multipart upload has had its 200 by the time it is refused.

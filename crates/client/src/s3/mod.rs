@@ -14,14 +14,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
+use itertools::Itertools;
 use protocol::{
     AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, DELETION_ID_HEADER, DeletionId, Quote,
     READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER,
 };
 use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
 use reqwest::{Response, Url};
-pub use rusty_s3::Credentials;
-use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
+use rusty_s3::{Bucket, S3Action, UrlStyle};
+pub use rusty_s3::{Credentials, Method};
 use tokio::sync::Semaphore;
 
 pub use self::bodies::Stamp;
@@ -232,6 +233,22 @@ impl S3 {
         let query = [("access-log", ""), ("since", &since.to_string())];
         let url = self.sign(Method::Get, self.endpoint.clone(), &query);
         Ok(body(send(self.http.get(url), PATIENCE).await?))
+    }
+
+    /// Sends one of the gateway's own requests about the whole tenant, and gives the answer's body.
+    pub async fn administer(
+        &self,
+        method: Method,
+        query: &[(&str, &str)],
+    ) -> Result<String, S3Error> {
+        let query = Vec::from_iter(query.iter().copied().sorted());
+        let url = self.sign(method, self.endpoint.clone(), &query);
+        match method {
+            Method::Get | Method::Head => self.look_up(url).await,
+            Method::Post => document(self.http.post(url).header(CONTENT_LENGTH, 0)).await,
+            Method::Put => document(self.http.put(url).header(CONTENT_LENGTH, 0)).await,
+            Method::Delete => document(self.http.delete(url)).await,
+        }
     }
 
     /// Takes a file's name away.

@@ -90,12 +90,12 @@ impl Selection {
             fail_if_any(failures.drain(..).map(Err))?;
             bail!("there are no files in {}", self.path.display());
         }
-        let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
-        let listed =
-            match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {
-                Err(error) if error.is_not_found() => Vec::new(),
-                listed => listed?,
-            };
+        let place = if let [only] = &files[..] { &only.place } else { &self.to };
+        let survey = async |prefix: &str| s3.survey(&place.bucket, prefix, None).await;
+        let listed = match despite_refusals(async || place.list(&survey).await).await {
+            Err(error) if error.is_not_found() => Vec::new(),
+            listed => listed?,
+        };
         let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size_bytes)).collect();
         // Such a catalogue may lack a newer version, so then every file is sent again.
         for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {

@@ -74,6 +74,7 @@ fn describe(record: &AccessRecord) -> String {
         ("/", &record.key),
         (" from s3://", &record.source),
         (" ", &record.range),
+        ("  ", &record.target_key_id),
     ];
     for (lead, detail) in details {
         line.extend(detail.iter().flat_map(|detail| [lead, detail]));

@@ -65,13 +65,10 @@ impl List {
 
     async fn listing(&self, s3: &S3, place: &Place) -> Result<DatedPage> {
         let delimiter = if self.recursive { "" } else { "/" };
-        let survey = async |prefix: &str| {
-            let found = s3.dated_survey(&place.bucket, prefix, delimiter).await;
-            found.with_context(|| place.to_string())
-        };
-        let mut listed = survey(&place.join("").key).await?;
+        let survey = async |prefix: &str| s3.dated_survey(&place.bucket, prefix, delimiter).await;
+        let mut listed = survey(&place.join("").key).await.with_context(|| place.clone())?;
         if !place.is_folder() {
-            let namesakes = survey(&place.key).await?.files;
+            let namesakes = place.list(survey).await.with_context(|| place.clone())?.files;
             listed.files.extend(namesakes.into_iter().find(|file| file.key == place.key));
         }
         let is_there = listed != DatedPage::default() || place.key.is_empty();

@@ -1,5 +1,6 @@
 //! What a lab does with its files.
 
+mod access_keys;
 mod attributes;
 mod audit;
 mod collect;
@@ -28,6 +29,7 @@ mod transfer;
 mod turns;
 mod upkeep;
 
+pub(crate) use access_keys::AccessKeys;
 pub(crate) use audit::Audit;
 pub(crate) use collect::Collect;
 pub(crate) use get::Get;

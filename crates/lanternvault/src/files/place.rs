@@ -53,10 +53,23 @@ impl Place {
         self == file || (self.bucket == file.bucket && file.key.starts_with(&self.join("").key))
     }
 
+    /// Lists what begins with this name, or only the folder if the access key reaches no more.
+    pub(super) async fn list<T>(
+        &self,
+        with_prefix: impl AsyncFn(&str) -> Result<T, S3Error>,
+    ) -> Result<T, S3Error> {
+        match with_prefix(&self.key).await {
+            Err(error) if error.is_denied() && !self.is_folder() => {
+                with_prefix(&self.join("").key).await
+            }
+            listed => listed,
+        }
+    }
+
     /// The file of this name and all in the folder of this name, with the markers by which other
     /// tools keep folders.
     pub(super) async fn everything(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
-        let mut all = s3.survey(&self.bucket, &self.key, None).await?;
+        let mut all = self.list(async |prefix| s3.survey(&self.bucket, prefix, None).await).await?;
         warn_if_out_of_date(s3);
         all.retain(|file| self.covers(&self.with_key(file.key.clone())));
         Ok(all)

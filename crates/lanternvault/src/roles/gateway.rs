@@ -88,7 +88,7 @@ pub(crate) enum Tenant {
         #[command(flatten)]
         gateway: Which,
     },
-    /// Make an access key useless.
+    /// Make an access key useless, and with it every key that it issued.
     RevokeKey {
         /// Its AWS_ACCESS_KEY_ID.
         id: String,
@@ -141,12 +141,18 @@ impl Tenant {
                     (_, true) => Access::WriteOnly,
                     _ => Access::ReadWrite,
                 };
-                let scope = Scope { access, bucket };
+                let scope = Scope { access, bucket, ..Scope::default() };
                 show_key(&gateway.edit(|tenants| tenants.issue_key(&name, scope))?, out)
             }
             Self::RevokeKey { id, gateway } => {
-                gateway.edit(|tenants| tenants.revoke_key(&id))?;
-                out.show(json!({ "revoked": id }), format_args!("revoked {id}"))
+                let issued = gateway.edit(|tenants| tenants.revoke_key(&id))?;
+                issued
+                    .iter()
+                    .for_each(|it| note(format_args!("also revoked {it}, which it issued")));
+                out.show(
+                    json!({ "revoked": id, "also_revoked": issued }),
+                    format_args!("revoked {id}"),
+                )
             }
             Self::List(gateway) => list(&gateway.read()?, out).await,
         }

@@ -93,7 +93,11 @@ impl Api {
             Need::List => Some(acquire(limits.listings.clone()).await?),
             _ => None,
         };
-        let scope = Scope { access: Access::ReadOnly, bucket: Some(bucket.name.clone()) };
+        let scope = Scope {
+            access: Access::ReadOnly,
+            bucket: Some(bucket.name.clone()),
+            ..Scope::default()
+        };
         let authority = Authority::default();
         let caller = Caller {
             tenant: bucket.tenant.clone(),

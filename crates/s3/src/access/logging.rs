@@ -44,6 +44,7 @@ impl Visit {
             version_id: None,
             source,
             range: None,
+            target_key_id: None,
             status: None,
         };
         _ = self.record.set((tenant.into(), record));
@@ -60,6 +61,7 @@ impl Visit {
         let record = AccessRecord {
             version_id: header("x-amz-version-id"),
             range: header("content-range"),
+            target_key_id: self.target_key_id.get().cloned(),
             status: Some(status.as_u16()),
             ..record.clone()
         };

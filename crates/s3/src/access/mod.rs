@@ -3,9 +3,11 @@
 //! length the client decides, and when its write takes effect.
 //!
 //! An operation learns its tenant only from the [`Caller`] that this leaves in the request, and
-//! finds buckets only through [`Api::bucket`], which keeps a copy's source within the scope too.
+//! finds buckets and files only through [`Api::bucket`] and [`Api::name`], which keep a copy's source
+//! within the scope too.
 
 mod anonymous;
+mod keys;
 mod logging;
 mod refusals;
 
@@ -14,6 +16,7 @@ use std::sync::atomic::Ordering;
 
 use hyper::Method;
 use hyper::header::ORIGIN;
+use metadata::names::Bucket;
 use objects::Failure;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
@@ -21,11 +24,12 @@ use s3s::{S3Result, s3_error};
 use tenants::Authority;
 
 pub(super) use self::anonymous::AnonymousLimits;
+pub(super) use self::keys::KeyEdits;
 pub(super) use self::refusals::Refusals;
 use super::body::Progress;
 use super::{Api, acl, documents, grammar, headers};
-use crate::need::Need;
-use crate::request::{Attempt, Sent};
+use crate::need::{Need, Reach};
+use crate::request::{Attempt, Sent, parameter};
 use crate::visit::{Caller, Visit};
 
 #[async_trait::async_trait]
@@ -85,6 +89,13 @@ impl Api {
             return self.admit_anonymous(&Attempt { key_id: None, ..*attempt }, visit).await;
         }
         visit.attribute(&caller.tenant, attempt);
+        if caller.scope.has_expired() {
+            return Err(s3_error!(
+                AccessDenied,
+                "this access key has expired: it was {}",
+                caller.scope
+            ));
+        }
         let bucket = is_for_another.and(bucket)?;
         if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
             _ = visit.cors.set(self.store.reads.settings(bucket).await?.cors);
@@ -100,6 +111,9 @@ impl Api {
                 AccessDenied,
                 "this access key is {scope}, which does not allow this {operation} request"
             ));
+        }
+        if let Some(bucket) = &bucket {
+            attempt.check_folder(&caller, bucket)?;
         }
         grammar::check(attempt)?;
         // A key reaches only its own tenant's buckets, and an owner's id is that tenant's name.
@@ -119,6 +133,16 @@ impl Api {
 }
 
 impl Attempt<'_> {
+    /// Keeps a key that is for one folder within it.
+    fn check_folder(&self, caller: &Caller, bucket: &Bucket) -> S3Result {
+        let name = match Reach::of(self.operation) {
+            Reach::NoFile => return Ok(()),
+            Reach::Prefix => parameter(self.uri, "prefix").unwrap_or_default(),
+            Reach::Path => self.path.get_object_key().unwrap_or_default().into(),
+        };
+        caller.check_covers(&bucket.name, &name)
+    }
+
     /// Two kinds of upload do more than add something.
     fn need(&self) -> Option<Need> {
         let need = Need::of(self.operation)?;

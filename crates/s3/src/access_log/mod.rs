@@ -61,6 +61,9 @@ pub struct AccessRecord {
     /// The bytes that were served, if not the whole file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub range: Option<String>,
+    /// The access key that it issued or revoked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub target_key_id: Option<String>,
     /// The HTTP status. A request that changes something is first logged without one, since the
     /// change can take effect even if the client hangs up or the gateway dies.
     pub status: Option<u16>,

@@ -11,6 +11,7 @@ use protocol::{CreditLimit, Outlook, Quote, UnixTime};
 use tenants::Scope;
 
 use super::link;
+use crate::need::Need;
 
 /// Each bucket's settings take a query, and a tenant may have thousands.
 const BUCKETS_PER_PAGE: usize = 100;
@@ -32,7 +33,7 @@ pub(crate) async fn account(
         let settings =
             store.reads.settings(&Bucket { tenant: tenant.into(), name: name.clone() }).await?;
         rows.push(html! { tr {
-            td.wide { a href=(link(&name, "", "")) { (name) } }
+            td.wide { a href=(link(&name, scope.folder(), "")) { (name) } }
             td { (date(UnixTime(made_ms.cast_unsigned()))) }
             td { @if settings.is_public() { strong { "public" } } @else { "private" } }
             td { @if settings.renewal_off { strong { "not renewed" } } @else { "renewed" } }
@@ -40,6 +41,9 @@ pub(crate) async fn account(
     }
     Ok(html! {
         h1 { (tenant) }
+        p.pages {
+            @if Need::Administer.is_met_by(scope) { a href="#view=keys" { "Access keys" } }
+        }
         (super::folder::incomplete_notice(store))
         @if let Some(quote) = &quote { (credit(quote)) }
         section #buckets {

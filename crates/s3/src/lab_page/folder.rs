@@ -9,6 +9,7 @@ use maud::{Markup, html};
 use metadata::names::Bucket;
 use objects::{Failure, Listed, Query, Store};
 use protocol::{REPLICAS, UnixTime, Window};
+use tenants::Scope;
 use tokio::time::{Instant, timeout_at};
 
 use super::{link, name};
@@ -25,6 +26,7 @@ type Checked = Result<FileHealth, String>;
 /// Shows the files and folders after `after` that lie directly under `prefix`.
 pub(crate) async fn folder(
     store: &Store,
+    scope: &Scope,
     bucket: Bucket,
     prefix: &str,
     after: &str,
@@ -45,7 +47,7 @@ pub(crate) async fn folder(
     let (checks, network): (Vec<_>, _) =
         tokio::join!(checks, timeout_at(deadline, checker.check_network()));
     Ok(html! {
-        h1 { (breadcrumbs(&bucket.name, prefix)) }
+        h1 { (breadcrumbs(scope, &bucket.name, prefix)) }
         (incomplete_notice(store))
         @if let Ok(Err(problem)) = network { p #unproven .notice.bad { "Warning: " (problem) "." } }
         p #outdated .notice.weak hidden { "These proofs may be out of date. " button.again { "Check again" } }
@@ -92,15 +94,15 @@ async fn check(store: &Store, checker: &HealthChecker, file: &Listed, by: Instan
     timeout_at(by, Box::pin(check)).await.unwrap_or_else(late)
 }
 
-fn breadcrumbs(bucket: &str, prefix: &str) -> Markup {
+fn breadcrumbs(scope: &Scope, bucket: &str, prefix: &str) -> Markup {
     let parts = prefix.split_inclusive('/').scan(0, |end, part| {
         *end += part.len();
         Some((part, &prefix[..*end]))
     });
-    html! {
-        a href=(link(bucket, "", "")) { (bucket) "/" }
-        @for (part, path) in parts { a href=(link(bucket, path, "")) { (name(part)) } }
-    }
+    let top = format!("{bucket}/");
+    html! { @for (part, path) in [(top.as_str(), "")].into_iter().chain(parts) {
+        @if scope.covers(path) { a href=(link(bucket, path, "")) { (name(part)) } } @else { (name(part)) }
+    } }
 }
 
 fn row(store: &Store, prefix: &str, file: &Listed, checked: &Checked) -> Markup {

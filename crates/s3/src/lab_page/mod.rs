@@ -1,4 +1,5 @@
-//! The page on which a lab sees its credit, its buckets, and each file's proofs and end date.
+//! The page on which a lab sees its credit, its buckets, and each file's proofs and end date, and
+//! manages its keys.
 //!
 //! The frame is the same for everyone. Its script signs each request for what goes in it with the
 //! lab's access key, so the secret stays in the browser, and the gateway keeps no session.
@@ -8,6 +9,7 @@
 
 mod account;
 mod folder;
+mod keys;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use daemon::web::{ICON, STYLE};
@@ -17,6 +19,7 @@ use s3s::HttpResponse;
 
 pub(crate) use self::account::account;
 pub(crate) use self::folder::folder;
+pub(crate) use self::keys::keys;
 
 /// No bucket can have this name.
 pub(crate) const PATH: &str = "/_lab";
@@ -61,7 +64,7 @@ fn document(nonce: &str) -> Markup {
                         h1 { "Sign in" }
                         section {
                             p {
-                                "Use your lab's access key. A read-only one is enough. The secret stays in this tab, "
+                                "Use your lab's access key. A read-only one is enough to see the files. The secret stays in this tab, "
                                 "and is forgotten when you close or reload it."
                             }
                             p.search { input #key-id required autocomplete="username" aria-label="Access key id" placeholder="Access key id"; }
@@ -70,6 +73,10 @@ fn document(nonce: &str) -> Markup {
                         }
                     }
                     #view {}
+                    template #issued-template { #issued .notice.good {
+                        p { "Give these lines to the new key's holder. Copy them now: the secret is not shown again." }
+                        pre.key {}
+                    } }
                 }
                 script type="module" nonce=(nonce) { (PreEscaped(include_str!("page.js"))) }
             }

@@ -1,4 +1,4 @@
-// Signs requests for the page's contents with SigV4, and shows the answers.
+// Signs requests with SigV4, and shows the answers.
 
 const TIMEOUT_MS = 60_000;
 // Proofs are not checked again unasked, since that is work for the nodes.
@@ -17,13 +17,13 @@ let signer;
 // The latest request. The answer to an earlier one is dropped.
 let latest;
 
-async function signedHeaders(path, query) {
+async function signedHeaders(method, path, query) {
   const time = new Date().toISOString().replace(/[-:]|\.\d+/g, "");
   const scope = [time.slice(0, 8), "us-east-1", "s3", "aws4_request"];
   const headers = { "x-amz-content-sha256": await sha256(""), "x-amz-date": time };
   const signed = Object.entries({ host: location.host, ...headers });
   const names = signed.map(([name]) => name).join(";");
-  const request = ["GET", path, query, ...signed.map((it) => it.join(":")), "", names, await sha256("")];
+  const request = [method, path, query, ...signed.map((it) => it.join(":")), "", names, await sha256("")];
   let key = signer.secret;
   for (const part of scope) key = await hmacKey(await hmac(key, part));
   const text = ["AWS4-HMAC-SHA256", time, scope.join("/"), await sha256(request.join("\n"))].join("\n");
@@ -32,24 +32,32 @@ async function signedHeaders(path, query) {
   return { ...headers, authorization: `AWS4-HMAC-SHA256 Credential=${credential}, SignedHeaders=${names}, Signature=${signature}` };
 }
 
-// Anyone can send a link with any fragment, so only these three values are taken from it.
-async function fetchView() {
-  const wanted = (name) => encode(new URLSearchParams(location.hash.slice(1)).get(name) ?? "");
-  const path = `/${wanted("bucket")}`;
-  const query = `after=${wanted("after")}&overview=&prefix=${wanted("prefix")}`;
-  const options = { headers: await signedHeaders(path, query), cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) };
+async function send(method, path, parameters) {
+  const query = Object.keys(parameters).sort().map((name) => `${name}=${encode(parameters[name])}`).join("&");
+  const options = { method, headers: await signedHeaders(method, path, query), cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) };
   const response = await fetch(`${path}?${query}`, options).catch(() => {
     throw new Error("the gateway is not answering");
   });
   const text = await response.text();
-  if (response.ok) return new DOMParser().parseFromString(text, "text/html").body.childNodes;
+  if (response.ok) return text;
   const message = new DOMParser().parseFromString(text, "text/html").querySelector("error > message");
   throw Object.assign(new Error(message?.textContent ?? `the gateway answered ${response.status}`), { status: response.status });
 }
 
-function complain(problem) {
+// Anyone can send a link with any fragment, so it only ever chooses what is shown.
+async function fetchView() {
+  const wanted = (name) => new URLSearchParams(location.hash.slice(1)).get(name) ?? "";
+  const views = new Map([
+    ["keys", ["/", { "access-keys": "", format: "html" }]],
+  ]);
+  const files = [`/${encode(wanted("bucket"))}`, { overview: "", prefix: wanted("prefix"), after: wanted("after") }];
+  const html = await send("GET", ...(views.get(wanted("view")) ?? files));
+  return new DOMParser().parseFromString(html, "text/html").body.childNodes;
+}
+
+function complain(problem, lead = "This cannot be shown") {
   element("trouble").hidden = !problem;
-  element("trouble").textContent = problem ? `This cannot be shown: ${problem}.` : "";
+  element("trouble").textContent = problem ? `${lead}: ${problem}.` : "";
 }
 
 function showSignedIn(isSignedIn) {
@@ -71,6 +79,35 @@ async function show() {
   showSignedIn(Boolean(signer));
 }
 
+// The new secret never crosses the network: the gateway derives it in the same way.
+async function issueKey(form) {
+  const fields = [...new FormData(form)].filter(([, value]) => value);
+  const id = JSON.parse(await send("POST", "/", { "access-keys": "", ...Object.fromEntries(fields) })).access_key_id;
+  const secret = hex(await hmac(signer.secret, `lanternvault access key ${id}`)).slice(0, 40);
+  const variables = { AWS_ENDPOINT_URL: location.origin, AWS_ACCESS_KEY_ID: id, AWS_SECRET_ACCESS_KEY: secret };
+  await show();
+  // It is shown even if the list could not be fetched again, since there is no second chance.
+  const notice = element("issued-template").content.cloneNode(true);
+  notice.querySelector("pre").textContent = Object.entries(variables).map((it) => `export ${it.join("=")}`).join("\n");
+  if (signer) element("view").prepend(notice);
+}
+
+async function revokeKey(id) {
+  if (!confirm(`Revoke ${id}? This cannot be undone.`)) return;
+  await send("DELETE", "/", { "access-keys": "", id });
+  await show();
+}
+
+// A second click must not do it twice.
+async function act(button, action) {
+  button.disabled = true;
+  await action().catch((error) => {
+    complain(error.message, "That did not work");
+    element("trouble").scrollIntoView();
+  });
+  button.disabled = false;
+}
+
 // It goes by the wall clock, since timers stand still while a laptop sleeps.
 function markIfOutdated() {
   if (!element("outdated") || Date.now() - latest.began < OUTDATED_AFTER_MS) return;
@@ -85,7 +122,14 @@ element("sign-in").addEventListener("submit", async (event) => {
   element("secret").value = "";
   await show();
 });
-element("view").addEventListener("click", ({ target }) => target.matches(".again") && show());
+element("view").addEventListener("click", ({ target }) => {
+  if (target.matches(".again")) show();
+  if (target.matches(".revoke")) act(target, () => revokeKey(target.value));
+});
+element("view").addEventListener("submit", (event) => {
+  event.preventDefault();
+  act(event.target.querySelector("button"), () => issueKey(event.target));
+});
 addEventListener("hashchange", show);
 // A browser may keep a page that was left, and bring it back.
 addEventListener("pagehide", () => {

@@ -25,7 +25,7 @@ impl Terms {
     pub(super) async fn ask(s3: &S3, place: &Place) -> Self {
         let (renewal, listing, account) = tokio::join!(
             s3.renewal(&place.bucket),
-            s3.dated_survey(&place.bucket, &place.key, ""),
+            place.list(async |prefix| s3.dated_survey(&place.bucket, prefix, "").await),
             s3.account()
         );
         let limit = account.ok().and_then(|it| it.outlook.limit);
