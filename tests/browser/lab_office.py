@@ -1,6 +1,7 @@
 """What a lab manages on its page. tests/network/dashboard.rs starts a network, and runs these."""
 
 import re
+from pathlib import Path
 from typing import Any
 
 import dashboard
@@ -53,3 +54,23 @@ class Office(dashboard.Browser):
         self.until(lambda: len(self.texts("#keys .key")) == 1)
         self.assertRaisesRegex(ClientError, "403", client(key).head_bucket, Bucket="lab")
         self.assertEqual(["status of 400" in it["message"] for it in self.browser.get_log("browser")], [True])
+
+    def test_a_lab_reads_its_statement_and_downloads_it(self) -> None:
+        self.sign_in()
+        self.follow("Statement")
+        self.follow("All months")
+        self.until_shown("#view h1", "for all months")
+        credits, euros = (sum(float(it.replace(",", "")) for it in self.texts(f".total td:nth-child({n})")) for n in [2, 3])
+        self.assertEqual((credits, euros), (lab_page.GIVEN["spent"], 2 * credits))
+        self.screenshot("lab-statement")
+
+        self.browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(Path.cwd())})
+        self.click(".csv")
+        file = Path("statement-all.csv")
+        self.until(lambda: file.exists() and file.stat().st_size)
+        self.assertEqual(file.read_bytes().decode(), lab_page.GIVEN["csv"])
+
+        self.sign_in(fragment="#view=statement&period=2001-01")
+        self.follow("Previous month")
+        self.until_shown("#view", "for 2000-12")
+        self.until_shown("#view", "No charges")

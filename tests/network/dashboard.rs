@@ -71,7 +71,10 @@ async fn a_labs_page_shows_its_credit_and_fresh_proofs_and_nothing_hostile_runs_
 async fn a_lab_manages_its_account_on_its_page() {
     let rig = three_nodes().start().await;
     rig.save("run 1/file", &random_bytes(10_000)).await;
-    Ran::of(python(&rig, "lab_office").env("GIVEN", r#"{"ends_s": 0}"#)).await.ok();
+    rig.cli(["gateway", "price", "2", "EUR", "--per=1", "--from=2020-01"]).await.ok();
+    let csv = rig.cli(["statement", "all", "--csv"]).await.stdout;
+    let given = json!({ "ends_s": 0, "spent": usage(&rig).spent, "csv": csv });
+    Ran::of(python(&rig, "lab_office").env("GIVEN", given.to_string())).await.ok();
 }
 
 #[tokio::test]

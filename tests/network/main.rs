@@ -56,6 +56,7 @@ mod rollbacks;
 mod s3;
 mod secrets;
 mod self_copies;
+mod statements;
 mod stock_clients;
 mod stopping;
 mod stranded;

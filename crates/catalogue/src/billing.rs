@@ -9,10 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use metadata::Metadata;
-use metadata::names::Serial;
+use metadata::charges::{Charges, Month};
+use metadata::names::{Bucket, Serial};
 use protocol::{Credits, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::charges::{self, AllCharges};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{Catalogue, Result, burials, gaps, serials};
 
@@ -34,6 +36,9 @@ pub struct Statement {
     through: Serial,
     in_flight: Vec<Serial>,
     tenants: BTreeMap<String, Usage>,
+    /// The same by month and bucket.
+    #[serde(default)]
+    charges: AllCharges,
     /// What that counts for recent renewals, by tenant and period.
     #[serde(default)]
     renewals: Vec<(String, Window, Credits)>,
@@ -74,10 +79,14 @@ impl Catalogue {
     /// Whatever is saved from now on lasts until `next_end`.
     pub async fn new_statement(
         &self,
-        last: Statement,
+        mut last: Statement,
         next_end: Window,
     ) -> Result<Option<Statement>> {
         let doubted_below = self.doubted_below.get().max(last.doubted_below);
+        // Years of charges are read here, so that writes wait only for those that changed of late.
+        let read = |db: Db| Ok((billed_through(db)?, charges::read_changed(db, 0)?));
+        let (since, older) = self.db.read(read).await?;
+        last.charges.clear();
         let write = move |db: Db| {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
             let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
@@ -108,9 +117,12 @@ impl Catalogue {
                 all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
             statement.through = Serial(through.unwrap_or(0));
             mark_billed(db, &statement)?;
-            Ok(Some(statement))
+            Ok(Some((statement, charges::read_changed(db, since)?)))
         };
-        self.db.write(write).await
+        Ok(self.db.write(write).await?.map(|(statement, newer)| Statement {
+            charges: charges::gather(older.into_iter().chain(newer)),
+            ..statement
+        }))
     }
 
     /// Whether the statement is from a later catalogue than this one.
@@ -130,6 +142,7 @@ impl Catalogue {
                 let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant)
                            DO UPDATE SET spent = ?2, size_bytes = ?3, files = ?4";
                 run(db, sql, (tenant, usage.spent.0, usage.bytes, usage.versions))?;
+                charges::restore(db, tenant, &statement.charges)?;
             }
             for (tenant, period, charged) in &statement.renewals {
                 let sql = "INSERT INTO renewal_charges VALUES (?1, ?2, ?3, 0)
@@ -161,6 +174,8 @@ impl Catalogue {
                     "UPDATE usage SET spent = spent - ?2 WHERE tenant = ?1",
                     (tenant, *charge),
                 )?;
+                let refund = Charges { refunds: *charge, ..Charges::default() };
+                charges::add(db, (tenant, Month::now(), ""), refund)?;
             }
             run(db, "UPDATE renewal_charges SET charged = recorded WHERE charged > recorded", ())?;
             Ok(lost.into_iter().map(|(_, charge)| Credits(charge)).sum())
@@ -183,11 +198,11 @@ pub(crate) fn usage(db: Db, tenant: &str) -> Result<Usage> {
 /// Adds newly recorded entries to their tenants' usage, except those that a statement has counted.
 pub(crate) fn charge<'a>(
     db: Db,
-    entries: impl Iterator<Item = (&'a String, Serial, &'a Metadata)>,
+    entries: impl Iterator<Item = (&'a Bucket, Serial, &'a Metadata)>,
 ) -> Result<()> {
-    let through = first(db, "SELECT billed_through FROM head", (), |row| row.get(0))?.unwrap_or(0);
-    let mut sums = BTreeMap::<_, Usage>::new();
-    for (tenant, version, entry) in entries {
+    let through = billed_through(db)?;
+    let (mut sums, mut lines) = (BTreeMap::<_, Usage>::new(), BTreeMap::<_, Charges>::new());
+    for (Bucket { tenant, name }, version, entry) in entries {
         if version.0 > through
             || exists(db, "SELECT 1 FROM unbilled WHERE version = ?1", (version.0,))?
         {
@@ -195,8 +210,11 @@ pub(crate) fn charge<'a>(
             sum.spent.0 += entry.charge.0;
             sum.bytes += file.map_or(0, |file| file.size_bytes);
             sum.versions += u64::from(file.is_some());
+            lines.entry((&**tenant, Month::of(entry.modified_ms), &**name)).or_default().add(entry);
         }
     }
+    lines.retain(|_, more| *more != Charges::default());
+    lines.into_iter().try_for_each(|(line, more)| charges::add(db, line, more))?;
     let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
                SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
                    files = usage.files + ?4";
@@ -224,6 +242,10 @@ pub(crate) fn would_charge(db: Db, version: Serial, entry: &Metadata) -> Result<
     let sql = "SELECT 1 FROM head
                WHERE billed_through < ?1 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?1)";
     Ok(entry.charge > Credits::ZERO && exists(db, sql, (version.0,))?)
+}
+
+fn billed_through(db: Db) -> Result<i64> {
+    Ok(first(db, "SELECT billed_through FROM head", (), |row| row.get(0))?.unwrap_or(0))
 }
 
 fn is_behind(db: Db, through: Serial) -> Result<bool> {

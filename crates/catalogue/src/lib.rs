@@ -12,6 +12,7 @@ mod billing;
 mod bookmark;
 mod buckets;
 mod burials;
+mod charges;
 mod continuity;
 mod counts;
 mod database;

@@ -83,10 +83,7 @@ impl Groupable for Recording {
             all.iter().partition(|it| inserted.contains(&it.term.version));
         known.iter().try_for_each(|it| prefer_longer_lasting(db, it.term.version, &it.receipt))?;
 
-        billing::charge(
-            db,
-            new.iter().map(|it| (&it.name.bucket.tenant, it.term.version, &it.entry)),
-        )?;
+        billing::charge(db, new.iter().map(|it| (&it.name.bucket, it.term.version, &it.entry)))?;
         let (mut ids, mut versions, mut certified) = (HashMap::new(), Vec::new(), Vec::new());
         for &it in &new {
             if !certified.contains(&&it.receipt.certificates) {

@@ -170,6 +170,22 @@ CREATE TABLE usage (
     reserved INTEGER NOT NULL DEFAULT 0
 ) STRICT, WITHOUT ROWID;
 
+-- The same by month and bucket: see charges.rs.
+CREATE TABLE charges (
+    tenant TEXT NOT NULL,
+    month INTEGER NOT NULL,
+    bucket TEXT NOT NULL,
+    files INTEGER NOT NULL,
+    size_bytes INTEGER NOT NULL,
+    uploads INTEGER NOT NULL,
+    renewals INTEGER NOT NULL,
+    other INTEGER NOT NULL,
+    refunds INTEGER NOT NULL,
+    -- What `billed_through` was when the row last changed.
+    changed INTEGER NOT NULL,
+    PRIMARY KEY (tenant, month, bucket)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE unbilled (version INTEGER PRIMARY KEY) STRICT;
 
 -- Each listed file, the price of renewing it, and the window until which its tenant has paid. A

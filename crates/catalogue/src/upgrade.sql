@@ -14,6 +14,20 @@ ALTER TABLE head ADD COLUMN unheeded INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN outwaited INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE runs ADD COLUMN commits INTEGER NOT NULL DEFAULT 0;
 
+CREATE TABLE charges (
+    tenant TEXT NOT NULL,
+    month INTEGER NOT NULL,
+    bucket TEXT NOT NULL,
+    files INTEGER NOT NULL,
+    size_bytes INTEGER NOT NULL,
+    uploads INTEGER NOT NULL,
+    renewals INTEGER NOT NULL,
+    other INTEGER NOT NULL,
+    refunds INTEGER NOT NULL,
+    changed INTEGER NOT NULL,
+    PRIMARY KEY (tenant, month, bucket)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE duplicates (
     hash BLOB NOT NULL,
     sector INTEGER NOT NULL,

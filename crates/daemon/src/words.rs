@@ -48,6 +48,11 @@ pub fn grouped(number: u64) -> String {
     }
 }
 
+/// The same for a number that may be negative.
+pub fn signed(number: i64) -> String {
+    format!("{}{}", if number < 0 { "-" } else { "" }, grouped(number.unsigned_abs()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -21,7 +21,10 @@ pub use metadata::saved_headers;
 pub use run::run;
 pub use s3::AccessRecord;
 pub use s3::tls::TlsFiles;
-pub use tenants::{Access, AccessKey, KeyInfo, Scope, Secret, TenantError, Tenants};
+pub use tenants::{
+    Access, AccessKey, Amount, Bill, Currency, KeyInfo, MonthlyBill, Price, Scope, Secret,
+    TenantError, Tenants,
+};
 
 const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
 

@@ -76,6 +76,8 @@ enum Command {
     /// Issue, list and revoke your lab's keys for collaborators and instruments.
     #[command(subcommand)]
     AccessKey(files::AccessKeys),
+    /// Show what each bucket was charged in a month, as a table or as CSV.
+    Statement(files::ShowStatement),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),
@@ -135,6 +137,7 @@ impl Command {
             Self::Renew(command) => command.run(out).await,
             Self::Log(command) => command.run(out).await,
             Self::AccessKey(command) => command.run(out).await,
+            Self::Statement(command) => command.run(out).await,
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
             Self::Dashboard(command) => command.run(out).await,

@@ -18,6 +18,10 @@ impl Output {
         Self { json }
     }
 
+    pub(crate) fn is_json(self) -> bool {
+        self.json
+    }
+
     /// Prints one result. A reader that has seen enough, like `head`, is no reason to stop working.
     pub(crate) fn show(self, value: impl Serialize, words: impl Display) -> Result<()> {
         let text = if self.json { serde_json::to_string(&value)? } else { words.to_string() };

@@ -1,6 +1,7 @@
 //! What a gateway saves with each entry, and the names that all its layers use. It does no I/O.
 #![expect(missing_docs, reason = "it is a layer of the gateway, and names say what most items are")]
 
+pub mod charges;
 pub mod checksum;
 mod entry;
 pub mod names;

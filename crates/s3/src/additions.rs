@@ -11,12 +11,14 @@
 //! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
 //! - `GET /?access-keys[&format=html]`: the tenant's keys. `DELETE /?access-keys&id=…` revokes one, and
 //!   `POST /?access-keys&access=…&until=…[&bucket=…[&prefix=…]][&name=…]` issues one.
+//! - `GET /?statement[=MONTH|YEAR|all][&format=csv|html]`: the tenant's charges by month and bucket.
 
 use std::sync::Arc;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
+use metadata::charges::{Month, Period};
 use metadata::names::{Bucket, Name};
 use percent_encoding::percent_decode_str;
 use protocol::{BEING_WRITTEN_HEADER, Claim, DeletionId, Quote, Receipt};
@@ -43,6 +45,7 @@ enum Addition {
     ListKeys,
     IssueKey,
     RevokeKey,
+    Statement,
     /// A signed request for which `s3s` has no operation. It comes here to be logged and refused.
     Unknown,
 }
@@ -63,6 +66,7 @@ impl Addition {
             (Method::GET, "access-keys", Self::ListKeys),
             (Method::POST, "access-keys", Self::IssueKey),
             (Method::DELETE, "access-keys", Self::RevokeKey),
+            (Method::GET, "statement", Self::Statement),
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         let has_any = |names: &[&str]| names.iter().any(|name| parameter(uri, name).is_some());
@@ -92,6 +96,7 @@ impl Addition {
             Self::ListKeys => "ListAccessKeys",
             Self::IssueKey => "IssueAccessKey",
             Self::RevokeKey => "RevokeAccessKey",
+            Self::Statement => "GetStatement",
             Self::Unknown => "UnknownOperation",
         }
     }
@@ -117,14 +122,16 @@ impl S3Route for Api {
         // A request that waits for a seal must not hold the tenant's room meanwhile.
         let sealed =
             if addition == Addition::Receipt { self.seal_if_asked(&request).await? } else { None };
-        // A list of sizes takes four times its text once it is parsed.
-        let size_bytes = if addition == Addition::Quote { u64::MAX } else { MAX_XML_BYTES as u64 };
+        // A list of sizes takes four times its text once it is parsed, and a statement has no pages.
+        let is_large = matches!(addition, Addition::Quote | Addition::Statement);
+        let size_bytes = if is_large { u64::MAX } else { MAX_XML_BYTES as u64 };
         self.make_room(caller, size_bytes, &request.extensions).await?;
         let json = match addition {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => return Box::pin(self.receipt(&request, sealed)).await,
             Addition::AccessLog => return self.access_log(&request).await,
             Addition::ListKeys => return self.list_keys(&request),
+            Addition::Statement => return Box::pin(self.statement(&request)).await,
             Addition::Unknown => return Err(unknown()),
             Addition::IssueKey => serde_json::to_vec(&Box::pin(self.issue_key(&request)).await?),
             Addition::RevokeKey => serde_json::to_vec(&Box::pin(self.revoke_key(&request)).await?),
@@ -211,6 +218,22 @@ impl Api {
             }
         };
         Ok(in_html(html))
+    }
+
+    async fn statement(&self, request: &S3Request<Body>) -> S3Result<S3Response<Body>> {
+        check_names_no_bucket(request)?;
+        let period = match parameter(&request.uri, "statement").filter(|it| !it.is_empty()) {
+            Some(text) => text.parse().map_err(|why| s3_error!(InvalidArgument, "{why}"))?,
+            None => Period::Month(Month::now()),
+        };
+        let bill =
+            self.store.accounts.bill(&Caller::of(&request.extensions)?.tenant, period).await?;
+        match parameter(&request.uri, "format").as_deref() {
+            None | Some("json") => in_json(serde_json::to_vec(&bill)),
+            Some("csv") => Ok(with_type("text/csv; charset=utf-8", bill.to_csv())),
+            Some("html") => Ok(in_html(lab_page::statement(&bill, period))),
+            Some(_) => Err(s3_error!(InvalidArgument, "`format` is json, csv or html")),
+        }
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {

@@ -142,6 +142,7 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "ListAccessKeys" => ("access-keys format", &[]),
         "IssueAccessKey" => ("access-keys access bucket prefix until name", &[]),
         "RevokeAccessKey" => ("access-keys id", &[]),
+        "GetStatement" => ("statement format", &[]),
         "ListEnds" => ("ends prefix delimiter after", &[]),
         "GetRenewal" | "PutRenewal" | "Renew" => ("renewal", &[]),
         "Overview" => ("overview prefix after", &[]),

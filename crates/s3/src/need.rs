@@ -20,6 +20,8 @@ pub(crate) enum Need {
     Modify,
     /// To see prices and the balance.
     Quote,
+    /// To see what each bucket has been charged.
+    Bill,
     /// To decide who can reach a bucket, or how long it lasts, or to see who has reached it.
     Administer,
 }
@@ -94,6 +96,7 @@ impl Need {
             | "PutObjectTagging"
             | "DeleteObjectTagging" => Self::Modify,
             "Quote" => Self::Quote,
+            "GetStatement" => Self::Bill,
             "DeleteBucket"
             | "GetAccessLog"
             | "ListAccessKeys"
@@ -124,6 +127,7 @@ impl Need {
             Self::Modify => scope.access == Access::ReadWrite,
             // The balance is the whole tenant's, but a key that can spend it can find it out.
             Self::Quote => scope.access != Access::ReadOnly || scope.bucket.is_none(),
+            Self::Bill => scope.access != Access::WriteOnly && scope.bucket.is_none(),
             Self::Administer => scope.is_unlimited(),
         }
     }

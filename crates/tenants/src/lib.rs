@@ -12,7 +12,9 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod bill;
 mod issued;
+mod price;
 mod roster;
 mod scope;
 
@@ -21,10 +23,13 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
+use metadata::charges::Month;
 use protocol::Credits;
 use serde::{Deserialize, Serialize};
 
+pub use bill::{Bill, BucketBill, MonthlyBill};
 pub use issued::KeyInfo;
+pub use price::{Amount, Currency, Price};
 pub use roster::{Authority, Roster};
 pub use scope::{Access, Prefix, Scope};
 
@@ -38,6 +43,9 @@ pub struct Tenants {
     tenants: BTreeMap<String, Tenant>,
     #[serde(default)]
     keys: BTreeMap<String, Holder>,
+    /// By the month from which each holds.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    prices: BTreeMap<Month, Price>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

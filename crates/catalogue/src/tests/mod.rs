@@ -1,5 +1,6 @@
 //! Whatever both databases must do is one test, which is run on each.
 
+mod charges;
 mod disks;
 mod doubts;
 mod names;

@@ -1,5 +1,6 @@
 //! Catalogues that other releases wrote.
 
+use metadata::charges::Period;
 use metadata::checksum::Algorithm;
 use protocol::{LeaseId, Tick};
 
@@ -22,6 +23,10 @@ const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
 /// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
 const LENT_COLUMNS: &[(&str, &str)] =
     &[("runs", "commits"), ("head", "unheeded"), ("versions", "checksum")];
+const LENT_TABLE: &str = "
+    CREATE TABLE charges (tenant TEXT, month BIGINT, bucket TEXT, files BIGINT, size_bytes BIGINT,
+        uploads BIGINT, renewals BIGINT, other BIGINT, refunds BIGINT, changed BIGINT,
+        PRIMARY KEY (tenant, month, bucket))";
 
 /// Works on a database without any of the checks of opening it.
 fn raw<T: Send>(site: &Site, work: impl FnOnce(Db) -> Result<T> + Send) -> T {
@@ -96,6 +101,7 @@ async fn live_in(site: &Site) -> Serial {
         let lend = format!("ALTER TABLE {table} ADD COLUMN {column} {kind}");
         catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
     }
+    catalogue.db.write(|db| db.batch(LENT_TABLE)).await.unwrap();
     let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
@@ -117,6 +123,7 @@ async fn live_in(site: &Site) -> Serial {
     for (table, column) in LENT_COLUMNS {
         raw(site, |db| db.batch(&format!("ALTER TABLE {table} DROP COLUMN {column}")));
     }
+    raw(site, |db| db.batch("DROP TABLE charges"));
     upload
 }
 
@@ -142,6 +149,8 @@ async fn the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue(s
     };
     assert_eq!(algorithms(&catalogue).await, [None, None]);
     for _ in 0..2 {
+        let charges = catalogue.charges("lab".into(), Period::All).await.unwrap();
+        assert_eq!((charges.lines.len(), charges.earlier), (0, 21));
         catalogue.migrate(Tick(TICKS_PER_RESTORE + 5)).await.unwrap();
     }
     assert!(!catalogue.needs_migration().await.unwrap());

@@ -24,6 +24,7 @@ mod renewal;
 mod restore;
 mod retry;
 mod rm;
+mod statement;
 mod tenants;
 mod transfer;
 mod turns;
@@ -41,6 +42,7 @@ pub(crate) use receipt::{FetchReceipt, Verify};
 pub(crate) use renew::Renew;
 pub(crate) use renewal::{SetRenewal, warn_if_credit_is_short};
 pub(crate) use rm::Remove;
+pub(crate) use statement::ShowStatement;
 
 use self::place::Place;
 

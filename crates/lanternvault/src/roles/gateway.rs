@@ -1,14 +1,16 @@
 //! What is done with a gateway, on its own machine.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args, Subcommand};
-use daemon::words::grouped;
-use gateway::{Access, AccessKey, Scope, TenantError, Tenants, Usage};
+use daemon::words::{grouped, span};
+use gateway::{Access, AccessKey, Amount, Currency, Price, Scope, TenantError, Tenants, Usage};
+use metadata::charges::Month;
 use protocol::Credits;
 use rustix::process::geteuid;
 use serde_json::json;
@@ -23,6 +25,24 @@ pub(crate) enum Gateway {
     /// Manage the labs that share it. Changes take effect at once.
     #[command(subcommand)]
     Tenant(Tenant),
+    /// Set what credit costs in money, for the labs' statements.
+    Price(SetPrice),
+}
+
+#[derive(Args)]
+pub(crate) struct SetPrice {
+    /// Such as 2.50. Statements have as many decimals as this, and at least two.
+    amount: Amount,
+    /// Such as EUR.
+    currency: Currency,
+    /// How many credits that buys.
+    #[arg(long, value_name = "CREDITS")]
+    per: NonZeroU64,
+    /// The first month that it is for, such as 2030-01. Earlier months keep their price [default: this month]
+    #[arg(long, value_name = "MONTH")]
+    from: Option<Month>,
+    #[command(flatten)]
+    gateway: Which,
 }
 
 #[derive(Subcommand)]
@@ -111,7 +131,29 @@ impl Gateway {
         match self {
             Self::Run(service) => service.run(gateway::run).await,
             Self::Tenant(command) => command.run(out).await,
+            Self::Price(command) => command.run(out),
         }
+    }
+}
+
+impl SetPrice {
+    fn run(self, out: Output) -> Result<()> {
+        let Self { amount, currency, per, from, gateway } = self;
+        let (price, from) = (Price { amount, currency, per }, from.unwrap_or_else(Month::now));
+        // A slip of a few zeros shows in the price of a terabyte.
+        let profile = daemon::read_genesis(&gateway.read()?.network_file)?.profile;
+        let segments = (1e12 / profile.segment_bytes() as f64) as u64;
+        let credits = profile.price(1, profile.term_windows).0.saturating_mul(segments);
+        let terabyte = price.of(credits.try_into().unwrap_or(i64::MAX));
+        gateway.edit(|tenants| {
+            tenants.set_price(from, price.clone());
+            Ok(())
+        })?;
+        let (currency, term) = (&price.currency, span(profile.window() * profile.term_windows));
+        out.show(
+            json!({ "from": from, "price": price }),
+            format_args!("from {from} on, statements show {price}: about {terabyte} {currency} to keep 1 TB for {term}"),
+        )
     }
 }
 

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use archive::Draft;
 use catalogue::{Catalogue, Usage};
 use client::Network;
+use metadata::charges::Period;
 use metadata::names::{Bucket, Name};
 use metadata::schedule::Schedule;
 use metadata::{Kind, PartId, Rent};
 use proof::CHUNK_BYTES;
 use protocol::{Credits, Outlook, Profile, Quote, TenantId, Window};
-use tenants::{Authority, Roster};
+use tenants::{Authority, Bill, Roster};
 
 use self::reserve::Reserves;
 use crate::context::{Handles, Options};
@@ -114,6 +115,15 @@ impl Accounts {
             network: self.network.genesis().key,
             tenant: Some(TenantId { name: tenant.into(), gateway: self.network.key().public() }),
         })
+    }
+
+    /// What a tenant was charged in a period. An unread sector may hold more, so then it fails.
+    pub async fn bill(&self, tenant: &str, period: Period) -> Result<Bill, Failure> {
+        if self.reads.incomplete().is_some() {
+            return Err(Failure::Incomplete);
+        }
+        let charges = self.catalogue.charges(tenant.into(), period).await?;
+        Ok(self.roster.now()?.bill(tenant, period, charges))
     }
 
     pub(crate) fn balance(&self, tenant: &str, used: Usage) -> Result<Credits, Failure> {

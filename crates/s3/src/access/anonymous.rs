@@ -196,7 +196,12 @@ fn is_open(settings: &Settings, need: Need, key: &str) -> bool {
         Need::Probe => settings.is_public(),
         Need::Read(aspect) => settings.lets_anyone_read(aspect, key, &Tags::new()),
         Need::List => settings.lets_anyone_list(),
-        Need::Inspect | Need::Upload | Need::Modify | Need::Quote | Need::Administer => false,
+        Need::Inspect
+        | Need::Upload
+        | Need::Modify
+        | Need::Quote
+        | Need::Bill
+        | Need::Administer => false,
     }
 }
 

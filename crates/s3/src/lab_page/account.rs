@@ -42,6 +42,7 @@ pub(crate) async fn account(
     Ok(html! {
         h1 { (tenant) }
         p.pages {
+            @if Need::Bill.is_met_by(scope) { a href="#view=statement" { "Statement" } }
             @if Need::Administer.is_met_by(scope) { a href="#view=keys" { "Access keys" } }
         }
         (super::folder::incomplete_notice(store))

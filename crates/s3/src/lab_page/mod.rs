@@ -1,5 +1,5 @@
 //! The page on which a lab sees its credit, its buckets, and each file's proofs and end date, and
-//! manages its keys.
+//! manages its keys and reads its statements.
 //!
 //! The frame is the same for everyone. Its script signs each request for what goes in it with the
 //! lab's access key, so the secret stays in the browser, and the gateway keeps no session.
@@ -10,6 +10,7 @@
 mod account;
 mod folder;
 mod keys;
+mod statement;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use daemon::web::{ICON, STYLE};
@@ -20,6 +21,7 @@ use s3s::HttpResponse;
 pub(crate) use self::account::account;
 pub(crate) use self::folder::folder;
 pub(crate) use self::keys::keys;
+pub(crate) use self::statement::statement;
 
 /// No bucket can have this name.
 pub(crate) const PATH: &str = "/_lab";

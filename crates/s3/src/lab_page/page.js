@@ -49,6 +49,7 @@ async function fetchView() {
   const wanted = (name) => new URLSearchParams(location.hash.slice(1)).get(name) ?? "";
   const views = new Map([
     ["keys", ["/", { "access-keys": "", format: "html" }]],
+    ["statement", ["/", { statement: wanted("period"), format: "html" }]],
   ]);
   const files = [`/${encode(wanted("bucket"))}`, { overview: "", prefix: wanted("prefix"), after: wanted("after") }];
   const html = await send("GET", ...(views.get(wanted("view")) ?? files));
@@ -98,6 +99,13 @@ async function revokeKey(id) {
   await show();
 }
 
+async function downloadStatement(period) {
+  const csv = await send("GET", "/", { statement: period, format: "csv" });
+  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
+  Object.assign(document.createElement("a"), { href, download: `statement-${period}.csv` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), TIMEOUT_MS);
+}
+
 // A second click must not do it twice.
 async function act(button, action) {
   button.disabled = true;
@@ -125,6 +133,7 @@ element("sign-in").addEventListener("submit", async (event) => {
 element("view").addEventListener("click", ({ target }) => {
   if (target.matches(".again")) show();
   if (target.matches(".revoke")) act(target, () => revokeKey(target.value));
+  if (target.matches(".csv")) act(target, () => downloadStatement(target.value));
 });
 element("view").addEventListener("submit", (event) => {
   event.preventDefault();
