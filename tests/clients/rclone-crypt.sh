@@ -1,4 +1,4 @@
-# The commands of docs/guides/labs.md, "Keeping the keys from the gateway".
+# The commands of docs/guides/privacy.md, "Keeping the keys from the gateway".
 # Some releases of rclone stop at this variable.
 unset AWS_CA_BUNDLE
 PASSPHRASE="correct horse battery staple"
