@@ -117,7 +117,8 @@ async fn an_audit_says_when_each_file_ends_and_whether_it_will_be_renewed() {
         rig.cli(AUDIT).await.ok();
         let file = &report(&rig)["files"][0];
         assert_eq!(file["renewal"], switch);
-        let paid = format!("Paid until {}", &file["paid_until"].as_str().unwrap()[..10]);
+        let paid: jiff::Timestamp = file["paid_until"].as_str().unwrap().parse().unwrap();
+        let paid = paid.strftime("Paid until %-d %B %Y").to_string();
         let html = fs::read_to_string(rig.path("audit.html")).unwrap();
         assert!(html.contains(words) && html.contains(&paid), "{html}");
     }

@@ -118,7 +118,8 @@ async fn a_report_is_checked_with_the_networks_key_alone_and_certifies_a_renewal
     let (report, html) = (report(&rig), fs::read_to_string(rig.path("audit.html")).unwrap());
     assert_has_no_secret_of(&report, &receipt);
     let proven = report["files"][1]["last_proven_date"].as_str().unwrap();
-    assert!(html.contains(&proven[..16].replace('T', " ")), "{html}");
+    let proven = proven.parse::<jiff::Timestamp>().unwrap().strftime("proved on %-d %B %Y, at %R");
+    assert!(html.contains(&proven.to_string()), "{html}");
     rig.stop().await;
 
     let checked =

@@ -1,6 +1,7 @@
 //! The report as one page that needs nothing else, and prints well.
 
 use itertools::Itertools;
+use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::report::{Finding, Report};
@@ -9,13 +10,14 @@ use crate::output::{count, size};
 
 const STYLE: &str = "
 body { margin: 2em; font: 14px/1.45 system-ui, sans-serif; }
-p { max-width: 60em; }
+p, dl { max-width: 60em; }
+dt { font-weight: 600; } dd { margin: 0 0 8px; }
 table { width: 100%; border-collapse: collapse; }
 th, td { padding: 6px 12px 6px 0; border-top: 1px solid #ccc; text-align: left; vertical-align: top; }
 tr { break-inside: avoid; }
 code { font-size: 12px; overflow-wrap: anywhere; }
 td div, td:nth-last-child(2), th { white-space: nowrap; }
-td:first-child { min-width: 38em; }
+td:first-child { min-width: 38em; width: 38em; }
 .good { color: #1b6e55; } .bad { color: #b3261e; }
 ";
 
@@ -37,32 +39,64 @@ pub(super) fn of(report: &Report) -> String {
             }
             @if report.insecure { p.bad { "This network's profile is insecure, and only for tests." } }
             p {
-                "Made on " (report.made.strftime("%F at %R UTC"))
-                ", by " code { "lanternvault audit" } ", against the network key " code { (report.network_key) } "."
-            }
-            p {
-                "A file passes if its receipt was signed with that key, and if each of its three replicas passed its latest
-                random challenge, that proof is recent, and no failed read of it is outstanding. A repaired replica must also have been decoded in full.
-                Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
-                Operators' names and regions are assigned by the network's treasury. An end date can only move later.
-                “Kept until” is the end of a file's sectors. What has been paid for the file itself, and whether it will be renewed, is the gateway's word.
-                Dates of proofs are counted back from today, so they are too late by the length of any outage of the whole network since."
-            }
-            p {
-                "To check the certificates behind this report, with the network's key alone, run "
-                code { "lanternvault verify REPORT.json --network-key KEY" } " on the JSON file that came with it.
-                Get the key from the network, and not from this page. " (LIMITS)
+                "This report was made on " (moment(report.made)) ". The Lanternvault network keeps three copies of each file, on three storage nodes,
+                and challenges those nodes at random to prove that they still have them. The table shows how each file's copies did."
             }
             @if report.unsealed_files > 0 { p {
-                "Not sealed yet: " (report.unsealed_files) " of " (files) ". Their nodes keep them masked, and must seal them within one window of saving."
+                "Not sealed yet: " (report.unsealed_files) " of " (files) ". That is normal for new files. Their three copies are stored and challenged,
+                and the nodes must soon seal them, which shows that no copy depends on another."
             } }
             table {
-                tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until", "Renewal"] { th { (head) } } }
+                tr { @for head in ["File", "Result", "Kept by", "Regions", "Latest proof", "Repairs", "Kept until", "Renewal"] { th { (head) } } }
                 @for file in &report.files { (row(file)) }
             }
+            (explanation(report))
         }
     } };
     page.into_string()
+}
+
+fn explanation(report: &Report) -> Markup {
+    html! {
+        h2 { "How to read this report" }
+        dl {
+            dt { "Result" }
+            dd {
+                "A file passes if the network signed its receipt, each of its three copies passed a recent challenge, and no failed read
+                of it is outstanding. A copy that was rebuilt must also have been checked in full."
+            }
+            dt { "Kept by, and regions" }
+            dd { "Who runs the three nodes, and where. The network's treasury, which admits operators, assigns these names." }
+            dt { "Latest proof" }
+            dd {
+                "It comes from the verifiers, a committee that checks the nodes' proofs. Its date is counted back from today,
+                so if the whole network has been down since, the date is too late by that long."
+            }
+            dt { "Repairs" }
+            dd { "How many of the copies in the file's receipt have since been replaced." }
+            dt { "Kept until" }
+            dd { "The nodes are paid to keep the file until this date. It can only move later." }
+            dt { "Renewal" }
+            dd {
+                "How long the lab itself has paid for, and whether it will pay again. This is the word of its gateway,
+                the service through which it saves files."
+            }
+        }
+        h2 { "How to check it yourself" }
+        p {
+            "Run " code { "lanternvault verify REPORT.json --network-key KEY" } " on the JSON file that came with this page.
+            Get the key from the network, and not from the lab. This report was made with the key " code { (report.network_key) } "."
+        }
+        p { "What that check shows: " (LIMITS) }
+    }
+}
+
+fn day(time: Timestamp) -> String {
+    time.strftime("%-d %B %Y").to_string()
+}
+
+fn moment(time: Timestamp) -> String {
+    format!("{}, at {}", day(time), time.strftime("%R UTC"))
 }
 
 fn row(file: &Finding) -> Markup {
@@ -74,13 +108,13 @@ fn row(file: &Finding) -> Markup {
                 Some(hash) => { br; code { "SHA-256 " (hash) } },
                 None => @if file.problem.is_none() { br; "It has no SHA-256, since no audit has read it." },
             }
-            @if file.sha256_certified { br; "Saved with the file, and covered by its certificate." }
+            @if file.sha256_certified { br; "The network certified this checksum when the file was saved." }
             @if let Some(computed) = file.sha256_computed {
                 br; "Computed from the bytes, read in full "
-                @if file.was_read { "for this report." } @else { "on " (computed.strftime("%F")) "." }
+                @if file.was_read { "for this report." } @else { "on " (day(computed)) "." }
             } @else if file.checksums_checked && file.sha256_certified {
                 br; "The lab has checked it against the bytes."
-            } @else if file.sha256_certified { br; "This checksum is only the gateway's word." }
+            } @else if file.sha256_certified { br; "The lab has not checked it against the bytes, so it is the gateway's word." }
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
@@ -89,17 +123,19 @@ fn row(file: &Finding) -> Markup {
         }
         td { @for operator in &file.operators { div title=(operator.key) { (operator.name) } } }
         td { (file.regions.iter().join(", ")) }
-        td { @match file.last_proven_date {
-            Some(date) => { (date.strftime("%F %R UTC")) },
-            None if file.problem.is_none() => "when last saved or repaired",
-            None => {},
-        }
-            @if let Some(time) = file.last_answered { br; "nodes answered " (time.strftime("%F %T UTC")) }
+        td {
+            @match (file.last_proven_date, &file.problem) {
+                (Some(time), None) => { "All three copies were last proved on " (moment(time)) ". " },
+                (Some(time), Some(_)) => { "The oldest of the three proofs is from " (moment(time)) ". " },
+                (None, None) => "Each copy was checked when it was saved or repaired. ",
+                (None, Some(_)) => {},
+            }
+            @if let Some(time) = file.last_answered { "Every node was answering challenges on " (moment(time)) "." }
         }
         td { (file.repairs) }
-        td { @if let Some(date) = file.end_date { (date.strftime("%F")) } }
+        td { @if let Some(date) = file.end_date { (day(date)) } }
         td {
-            @if let Some(date) = file.paid_until { "Paid until " (date.strftime("%F")) br; }
+            @if let Some(date) = file.paid_until { "Paid until " (day(date)) br; }
             (file.renewal.words())
         }
     } }
