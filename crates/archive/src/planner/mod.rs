@@ -214,7 +214,7 @@ impl Planner {
         self.commands.extend(std::iter::from_fn(|| self.sectors.begin_lane(waiting, now)));
 
         let wanted_pads = unmet.into_iter().find(|pads| self.sectors.lack(*pads, now));
-        while self.sectors.begin_opening(wanted_pads, now) {
+        while self.sectors.begin_opening(wanted_pads, waiting_bytes, now) {
             self.commands.push(Command::OpenSector);
         }
         std::mem::take(&mut self.commands)

@@ -11,6 +11,9 @@ use crate::SaveError;
 
 /// How many sectors to keep ready for a new segment, and one more for each that is busy.
 const SPARE_SECTORS: usize = 4;
+/// Or one more for so many bytes that wait, if that is more. Drawing a sector takes seconds, so a large
+/// file cannot wait for their number to double again and again.
+const WAITING_BYTES_PER_SECTOR: usize = 16 << 20;
 /// Sectors cost a fee, so when no node has pads we wait and do not keep drawing once this many
 /// are idle, or two for each node that we know, if that is more. With fewer, a node often stands
 /// idle because each of its sectors has a partner with no pads.
@@ -137,7 +140,12 @@ impl Sectors {
 
     /// Whether to open another sector. While uploads wait for pads, only sectors whose nodes have
     /// some count as spare, since other nodes may have more.
-    pub(super) fn begin_opening(&mut self, wanted_pads: Option<Pads>, now: Duration) -> bool {
+    pub(super) fn begin_opening(
+        &mut self,
+        wanted_pads: Option<Pads>,
+        waiting_bytes: usize,
+        now: Duration,
+    ) -> bool {
         let is_spare = |it: &&Sector| match it.lane {
             Lane::None { .. } => {
                 wanted_pads.is_none_or(|pads| self.nodes.have(&it.nodes, &it.seal, pads))
@@ -147,8 +155,9 @@ impl Sectors {
         let spares =
             self.open.values().filter(is_spare).filter(|it| self.is_sound(it, now)).count();
         let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
+        let ahead = (waiting_bytes / WAITING_BYTES_PER_SECTOR).min(IDLE_SECTORS);
         let wanted = self.next_opening.is_some_and(|at| at <= now)
-            && spares + self.opening < SPARE_SECTORS + self.busy()
+            && spares + self.opening < SPARE_SECTORS + self.busy().max(ahead)
             && self.open.len() + self.opening < self.most_idle() + self.busy()
             && self.balance >= Some(self.lane_price() + fees);
         self.opening += usize::from(wanted);

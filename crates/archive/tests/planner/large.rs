@@ -105,3 +105,8 @@ fn a_probe_that_is_late_behind_a_transfer_costs_no_sector() {
     let run = Run::of(two_core_nodes(12), 1, &pauses, large_files(1, 2 * GIB));
     assert_eq!(run.network.appends, 2 * GIB / Profile::production().segment_bytes() + 1);
 }
+
+#[test]
+fn an_idle_gateway_gets_up_to_speed_within_one_large_file() {
+    assert!(rate(&Run::of(cheap_seal(), 1, &[], large_files(1, 1_600_000_000))) >= 330.0);
+}
