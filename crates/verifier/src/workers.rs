@@ -2,15 +2,16 @@
 
 use std::io;
 use std::num::NonZero;
+use std::sync::Arc;
 
 use daemon::Priority;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 pub(crate) struct Workers {
     /// Signs and combines shares of beacons.
     pub(crate) beacons: Pool,
     /// Checks and signs what receipts wait for.
-    pub(crate) lanes: Pool,
+    pub(crate) lanes: ShortJobs,
     /// Applies blocks. Most of that is checking signatures, which its threads share.
     pub(crate) blocks: Pool,
     /// Picks leaves and checks openings.
@@ -27,7 +28,7 @@ impl Workers {
     pub(crate) fn start() -> io::Result<Self> {
         Ok(Self {
             beacons: Pool::start("beacons", 2, None)?,
-            lanes: Pool::start("lanes", threads(8), None)?,
+            lanes: ShortJobs(Arc::new(Semaphore::new(threads(8)))),
             blocks: Pool::start("blocks", threads(4), None)?,
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,
@@ -74,5 +75,23 @@ impl Pool {
             }
         });
         result.await.expect("work that is waited for is done")
+    }
+}
+
+/// Like a [`Pool`], for a stream of jobs of under a millisecond. A pool's threads spin and wake each
+/// other after each job, which would cost more than these jobs do.
+pub(crate) struct ShortJobs(Arc<Semaphore>);
+
+impl ShortJobs {
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let turn = self.0.clone().acquire_owned().await;
+        let in_turn = move || {
+            let _turn = turn;
+            work()
+        };
+        daemon::blocking(in_turn).await
     }
 }
