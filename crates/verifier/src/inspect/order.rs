@@ -97,11 +97,16 @@ impl Order {
         let mut segment = Vec::from(sealed);
         let unsealed = seal::unseal(&self.seal, &key, &mut segment);
         let is_exact = match self.is_placeholder {
-            true => segment.iter().all(|&byte| byte == 0),
+            true => is_zeros(&segment),
             false => self.data_root.matches(&segment),
         };
         Ok(unsealed.is_ok() && is_exact)
     }
+}
+
+/// It has no early exit, so that it compiles to vector instructions.
+pub(super) fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.iter().fold(0, |any, byte| any | byte) == 0
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use proof::DataRoot;
 
-use super::order::Undelivered;
+use super::order::{Undelivered, is_zeros};
 
 /// Whether a pad is the seal of zeros under its key.
 pub(super) fn pad_decodes(
@@ -19,7 +19,7 @@ pub(super) fn pad_decodes(
         return Err(Undelivered::Uncommitted);
     }
     let mut pad = Vec::from(pad);
-    Ok(seal::unseal(seal, key, &mut pad).is_ok() && pad.iter().all(|&byte| byte == 0))
+    Ok(seal::unseal(seal, key, &mut pad).is_ok() && is_zeros(&pad))
 }
 
 #[cfg(test)]
