@@ -16,6 +16,8 @@ pub(crate) const MAX_FRAME_BYTES: u32 = 64 << 10;
 /// otherwise wait behind megabytes, all of which are sent even if their call is cancelled.
 pub(crate) const UNSENT_BYTES: u32 = 128 << 10;
 pub(crate) const MAX_HEADER_BYTES: u32 = 2 << 10;
+/// A body's buffer is copied each time that it grows, so it grows by up to this many times its length.
+const GROWTH: usize = 7;
 
 /// Why a body was not read to its end.
 pub(crate) enum BodyError {
@@ -54,7 +56,12 @@ pub(crate) async fn read_body_through(
         if !make_room(piece.len()) {
             return Err(BodyError::NoRoom);
         }
-        lock(buffer).extend_from_slice(&piece);
+        let mut buffer = lock(buffer);
+        if piece.len() > buffer.capacity() - buffer.len() {
+            let ahead_bytes = body.size_hint().lower().min((GROWTH * buffer.len()) as u64);
+            buffer.reserve(piece.len() + ahead_bytes as usize);
+        }
+        buffer.extend_from_slice(&piece);
     }
     Ok(std::mem::take(&mut *lock(buffer)).into())
 }
