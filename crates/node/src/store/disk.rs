@@ -253,11 +253,11 @@ impl Disk {
     }
 
     fn write(&self, fillings: &[Filling]) -> io::Result<()> {
-        self.precedence.give_way();
+        let size_bytes = fillings.iter().map(|filling| filling.stored.len()).sum();
         let data = fillings.iter().map(|filling| (filling.slot, filling.stored));
         let records: Vec<_> =
             fillings.iter().map(|one| (one.slot, one.record.encode(one.slot))).collect();
-        (self.files.write(data))
+        (self.precedence.store_last(size_bytes, || self.files.write(data)))
             .and_then(|()| self.files.write_records(Table::Main, &records))
             .and_then(|()| self.files.write_records(Table::Mirror, &records))
             .inspect_err(|_| *lock(&self.resting_until) = Some(Instant::now() + REST))

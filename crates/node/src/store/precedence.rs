@@ -32,6 +32,8 @@ struct Work {
     urgent: usize,
     bulk: usize,
     written_bytes: usize,
+    /// Those of sealed segments, which are counted apart so that no receipt waits in their line.
+    stored_bytes: usize,
 }
 
 impl Precedence {
@@ -63,12 +65,26 @@ impl Precedence {
         if size_bytes <= SMALL_WRITE_BYTES {
             return write();
         }
-        let is_full = |work: &mut Work| work.written_bytes >= BULK_WRITE_BYTES;
-        let work = self.eased.wait_while(lock(&self.work), is_full);
-        work.unwrap_or_else(PoisonError::into_inner).written_bytes += size_bytes;
+        self.write_in_turn(|work| &mut work.written_bytes, size_bytes, write)
+    }
+
+    /// The same for sealed segments. A batch of seals ends all at once, and if all of it were on its
+    /// way to the disk, every other sync would wait for it.
+    pub(super) fn store_last<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
+        self.write_in_turn(|work| &mut work.stored_bytes, size_bytes, write)
+    }
+
+    fn write_in_turn<T>(
+        &self,
+        count: fn(&mut Work) -> &mut usize,
+        size_bytes: usize,
+        write: impl FnOnce() -> T,
+    ) -> T {
+        let work = self.eased.wait_while(lock(&self.work), |work| *count(work) >= BULK_WRITE_BYTES);
+        *count(&mut work.unwrap_or_else(PoisonError::into_inner)) += size_bytes;
         self.give_way();
         let outcome = write();
-        lock(&self.work).written_bytes -= size_bytes;
+        *count(&mut lock(&self.work)) -= size_bytes;
         self.eased.notify_all();
         outcome
     }
@@ -127,6 +143,20 @@ mod tests {
         });
         assert!(seen.iter().all(|&bytes| bytes <= BULK_WRITE_BYTES), "{seen:?}");
         assert_eq!(written_bytes(), 0);
+    }
+
+    #[test]
+    fn only_two_sealed_segments_are_written_at_once_and_a_full_batch_waits_for_neither() {
+        let disk = Precedence::default();
+        let write = || {
+            std::thread::sleep(QUICK_PIECE);
+            disk.write_last(16 << 20, || lock(&disk.work).stored_bytes)
+        };
+        let seen = std::thread::scope(|scope| {
+            let writers = [(); 16].map(|()| scope.spawn(|| disk.store_last(16 << 20, write)));
+            writers.map(|writer| writer.join().unwrap())
+        });
+        assert!(seen.iter().all(|bytes| (1..=BULK_WRITE_BYTES).contains(bytes)), "{seen:?}");
     }
 
     #[test]
