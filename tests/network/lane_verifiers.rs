@@ -6,8 +6,8 @@ use bytes::Bytes;
 use cheat::{Treachery, corrupt};
 use futures::future::join_all;
 use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
-use protocol::{Action, LaneTerms};
-use rig::{BUCKET, PATIENCE, Process, Rig, random_bytes, wait_for};
+use protocol::{Action, LaneTerms, Profile};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
 use crate::cheating_lanes::{is_locked, kept, signed_by_all};
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
@@ -74,6 +74,23 @@ async fn a_verifier_whose_journal_alone_is_put_back_learns_that_from_a_witness()
         .await;
     assert_a_rebuild_finds(&rig, &files).await;
     assert!(verifiers[1..].iter().all(|it| !it.log().contains("in lanes have been rolled back")));
+}
+
+#[tokio::test]
+async fn a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_node() {
+    // So long that the dead node is not replaced, and no lane closes by itself.
+    let profile = Profile { window_slots: 3000, ..small_profile() };
+    let rig = Setup { profile, ..Setup::default() }.start().await;
+    let verifiers = rig.verifiers();
+    verifiers[3].kill().await;
+    let files = save_some(&rig, "file").await;
+    let receipt = rig.s3().receipt(BUCKET, &files[3].0).await.unwrap();
+    rig.gateways()[0].pause();
+    rig.holders(&receipt)[0].kill().await;
+    verifiers[3].restart().await;
+    wait_until_it_answers(&rig, &verifiers[3]).await;
+    verifiers[0].kill().await;
+    assert_a_rebuild_finds(&rig, &files).await;
 }
 
 async fn receipts_stand_against(treachery: Treachery) {

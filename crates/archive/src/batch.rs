@@ -86,6 +86,13 @@ pub(crate) struct Ciphertext {
     _reservations: Vec<Reservation>,
 }
 
+impl Ciphertext {
+    /// A batch that was read back from its nodes.
+    pub(crate) fn read_back(bytes: Bytes, hash: DataRoot) -> Self {
+        Self { bytes, hash, _reservations: Vec::new() }
+    }
+}
+
 impl Keys {
     pub(crate) fn new(owner: &SecretKey, network: NetworkKey) -> Self {
         Self { owner: owner.clone(), network, directory: DirectoryKey::of(owner) }

@@ -22,6 +22,7 @@ mod recover;
 mod save;
 mod sealed;
 mod survey;
+mod unreceipted;
 mod writer;
 
 use std::sync::Arc;
@@ -38,7 +39,7 @@ pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
 pub use self::duplicates::Duplicate;
 use self::metrics::Metrics;
-pub use self::recover::{Floors, RecoverError, Recovery};
+pub use self::recover::{Floors, OpenSectors, RecoverError, Recovery};
 use self::sealed::SealWaits;
 pub use self::survey::Found;
 pub use self::writer::{Draft, Writer};

@@ -29,7 +29,7 @@ pub enum RecoverError {
     Read(#[from] ReadError),
     #[error("sector {0} has entries that this version cannot read")]
     Malformed(SectorId),
-    #[error("sector {0} has a batch that cannot be certified until it is sealed")]
+    #[error("sector {0} has a batch that has no receipt, and cannot be saved again or sealed yet")]
     Uncertified(SectorId),
     #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
     Scratch(String),
@@ -53,6 +53,9 @@ pub struct Floors {
 }
 
 type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
+
+/// Calls [`Archive::open_sectors`], which a gateway that is catching up has not done yet.
+pub type OpenSectors = Box<dyn Fn() + Send + Sync>;
 
 /// A batch with a directory, being turned back into receipts.
 struct Home<'a> {
@@ -78,6 +81,12 @@ impl Recovery {
     pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
         let survey = Survey::new(archive.clone(), lost, floors);
         Self { archive: archive.clone(), survey }
+    }
+
+    /// Has it save a batch again in a fresh lane, if nobody has a certificate for it.
+    pub fn saving_again(mut self, open_sectors: OpenSectors) -> Self {
+        self.survey.open_sectors = Some(open_sectors);
+        self
     }
 
     /// A sector's segments, in order. A sector whose term is over has none.

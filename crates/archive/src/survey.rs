@@ -7,20 +7,19 @@ use std::time::Duration;
 
 use client::{CertifyBatchError, NoAnswer, ReadError, Span};
 use daemon::lock;
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use proof::{Batch, DataRoot};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::{Certified, Committee, LaneId, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
 
+use super::batch::BatchStatus;
 use super::batch_index::BatchIndex;
 use super::sealed::SealedPrefix;
-use super::{Archive, Duplicate, Floors, RecoverError};
+use super::{Archive, Duplicate, Floors, OpenSectors, RecoverError};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
-const SEAL_WAIT_DEADLINES: u32 = 10;
 const SECTORS_AT_ONCE: usize = 32;
 /// Listing the batches of an old segment costs its node a decode.
 const LISTINGS_AT_ONCE: usize = 16;
@@ -30,8 +29,11 @@ const SECTORS_REMEMBERED: usize = 256;
 /// It looks at no more sectors than it must, newest first. Only a batch that was never saved
 /// makes it look at all those above its floor.
 pub(crate) struct Survey {
-    archive: Archive,
+    pub(crate) archive: Archive,
     pub(crate) floors: Floors,
+    /// Without this, no batch is saved again.
+    pub(crate) open_sectors: Option<OpenSectors>,
+    pub(crate) saved_again: Mutex<HashMap<DataRoot, Arc<OnceCell<Arc<BatchStatus>>>>>,
     lost: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
@@ -48,8 +50,10 @@ struct Listing {
     sealed: Option<Arc<SealedPrefix>>,
     /// The batches of each of its segments, once they have been asked for.
     batches: Vec<OnceCell<Result<Arc<[Batch]>, RecoverError>>>,
-    /// For each segment that could not be read whole, the batches that holders have certificates for.
+    /// For each segment that could not be read or certified, the batches that holders have certificates for.
     stranded: Vec<OnceCell<BTreeMap<Batch, Certified<Saved>>>>,
+    /// Set for each segment whose shares have been waited for in vain.
+    lacks_shares: Vec<OnceCell<()>>,
 }
 
 /// It is `None` if nothing is saved in the sector.
@@ -111,6 +115,8 @@ impl Survey {
         Self {
             archive,
             floors,
+            open_sectors: None,
+            saved_again: Mutex::default(),
             lost,
             looks: Mutex::default(),
             index: BatchIndex::default(),
@@ -214,7 +220,8 @@ impl Survey {
         };
         let count = (info.segments as usize).max(sealed.as_ref().map_or(0, |it| it.roots.len()));
         let (batches, stranded) = (vec![OnceCell::new(); count], vec![OnceCell::new(); count]);
-        Ok(Listing { id, is_open: info.open, sealed, batches, stranded })
+        let lacks_shares = vec![OnceCell::new(); count];
+        Ok(Listing { id, is_open: info.open, sealed, batches, stranded, lacks_shares })
     }
 
     /// The batches of a segment, in order.
@@ -244,9 +251,13 @@ impl Survey {
         segment: &Found,
         error: &RecoverError,
     ) -> Result<Vec<Batch>, RecoverError> {
-        if error.is_general() {
-            return Ok(Vec::new());
-        }
+        if error.is_general() { Ok(Vec::new()) } else { self.certified_by_holders(segment).await }
+    }
+
+    pub(crate) async fn certified_by_holders(
+        &self,
+        segment: &Found,
+    ) -> Result<Vec<Batch>, RecoverError> {
         let (id, index) = segment.position();
         let fetch = || async {
             let certified = self.archive.0.reader.certified_batches(id, index).await?;
@@ -283,22 +294,20 @@ impl Survey {
         self.archive.sealed_prefix(found.sector.id, found.index + 1).await
     }
 
-    /// Places a batch under a sealed certificate if there was one. It waits for a seal only if the
-    /// lane kept the batch without a receipt.
+    /// Places a batch under a sealed certificate if there was one. The place may be that of a new copy.
     pub(crate) async fn certify(&self, found: &FoundBatch) -> Result<Certification, RecoverError> {
         let FoundBatch { segment, batch } = found;
         let sector = segment.sector.id;
         let placed = PlacedBatch { segment: segment.index, batch: *batch };
-        let stranded = segment.sector.stranded[segment.index as usize].get();
-        if let Some(certificate) = stranded.and_then(|certified| certified.get(batch)) {
-            return Ok((Place::of_batch(sector, placed), Arc::new(certificate.clone())));
+        if let Some(certification) = found.certificate_of_a_holder() {
+            return Ok(certification);
         }
         let prefix = match segment.sealed_prefix() {
             Some(prefix) => prefix.clone(),
             None => {
                 let certified = tokio::select! {
                     certified = self.archive.0.network.certify_batch(sector, placed) => certified,
-                    error = self.hurry_uncertified(sector, placed.segment) => return Err(error),
+                    outcome = self.certify_without_shares(found).boxed() => return outcome,
                 };
                 match certified {
                     Ok(certificate) => {
@@ -314,18 +323,6 @@ impl Survey {
         let placement = self.archive.placement(&prefix, segment.index, *batch, batches).await?;
         let place = placement.places.get(batch).ok_or(RecoverError::Malformed(sector))?;
         Ok((place.clone(), placement.certificate.clone()))
-    }
-
-    /// Asks for the seal of a segment whose batch is slow to be certified, and then gives up on it for
-    /// now, since a node that is down would hold up every other sector.
-    async fn hurry_uncertified(&self, sector: SectorId, segment: u32) -> RecoverError {
-        let deadline = self.archive.0.network.genesis().profile.deadline();
-        sleep(deadline).await;
-        if let Err(error) = self.archive.hurry_seal(sector, segment + 1).await {
-            return error;
-        }
-        sleep(deadline * SEAL_WAIT_DEADLINES).await;
-        RecoverError::Uncertified(sector)
     }
 
     async fn list_from(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
@@ -356,7 +353,7 @@ impl Found {
         let (lane, at) =
             (LaneId { sector: self.sector.id, segment: self.index }, self.index as usize);
         let listed = self.sector.batches[at].get().into_iter().flatten().flat_map(|it| it.iter());
-        let stranded = self.sector.stranded[at].get().into_iter().flat_map(BTreeMap::keys);
+        let stranded = self.held_certificates().into_iter().flat_map(BTreeMap::keys);
         listed.chain(stranded).map(|batch| (batch.hash, lane)).collect()
     }
 
@@ -364,6 +361,14 @@ impl Found {
     fn may_grow(&self) -> bool {
         let is_last = self.index as usize + 1 == self.sector.batches.len();
         self.sector.is_open && is_last && self.sealed_root().is_none()
+    }
+
+    pub(crate) fn held_certificates(&self) -> Option<&BTreeMap<Batch, Certified<Saved>>> {
+        self.sector.stranded[self.index as usize].get()
+    }
+
+    pub(crate) fn lacks_shares(&self) -> &OnceCell<()> {
+        &self.sector.lacks_shares[self.index as usize]
     }
 
     pub(crate) fn position(&self) -> (SectorId, u32) {

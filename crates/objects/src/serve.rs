@@ -15,6 +15,7 @@ use crate::retention::Rescue;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
+const DEPOSED: &str = "a gateway with another catalogue has taken this key's lease";
 const GAP_RETRY_INTERVAL_SLOTS: u32 = 15;
 
 /// Repeats one method of a part. If a leadership is given, each run waits until it has the lead.
@@ -55,15 +56,20 @@ impl Store {
         let leadership = self.leadership.clone();
         jobs.spawn("assurance", async move { leadership.keep_confirming().await });
         repeat!(jobs, "quorum", self.handles.profile.slot(), self.leadership => try_to_reach_quorum);
+        note_duplicates(self);
         let working = async {
-            if let Some(lease) = catch_up(self, open, witness).await {
-                start_jobs(jobs, self, lease);
-                tracing::info!("caught up, and serving S3");
-                self.leadership.keep_lease(lease).await;
+            match catch_up(self, open, witness).await {
+                Ok(lease) => {
+                    start_jobs(jobs, self, lease);
+                    tracing::info!("caught up, and serving S3");
+                    self.leadership.keep_lease(lease).await;
+                    DEPOSED
+                }
+                Err(why) => why,
             }
         };
         tokio::select! {
-            () = working => "a gateway with another catalogue has taken this key's lease",
+            why = working => why,
             () = self.leadership.send_heartbeats() => "the other gateways took this one for dead",
             why = self.until_catalogue_is_lost() => why,
         }
@@ -76,8 +82,12 @@ impl Store {
     }
 }
 
-/// Calls `open` as soon as that is safe. `None` if it was called, and the run must end.
-async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> Option<LeaseId> {
+/// Calls `open` as soon as that is safe. It fails with the reason if the run must end.
+async fn catch_up(
+    store: &Store,
+    open: impl Fn(),
+    witness: Option<Witness>,
+) -> Result<LeaseId, &'static str> {
     let known = store.leadership.next_members().await;
     let is_intact = match &witness {
         Some(witness) => insist(|| is_intact(store, witness)).await,
@@ -91,7 +101,12 @@ async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> O
         match store.recovery.try_to_recover(&known, witness.as_ref().filter(|_| is_intact)).await {
             Ok(Some(lease)) => break lease,
             Ok(None) => {}
-            Err(CatchUpError::Leased) if is_intact => return None,
+            Err(CatchUpError::Leased) if is_intact => return Err(DEPOSED),
+            // The next attempt would take a new lease, and close the sectors that this one opened.
+            Err(error) if store.leadership.has_opened_sectors() => {
+                tracing::warn!(%error, "cannot catch up yet");
+                return Err("it was interrupted while it saved a batch again");
+            }
             Err(error) => tracing::warn!(%error, "cannot catch up yet"),
         }
         store.leadership.next_members().await;
@@ -101,7 +116,7 @@ async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> O
         open();
         match store.leadership.outwait_predecessors(lease).await {
             Ok(()) => break,
-            Err(CatchUpError::Leased) => return None,
+            Err(CatchUpError::Leased) => return Err(DEPOSED),
             Err(error) => tracing::warn!(%error, "cannot take writes yet"),
         }
         tokio::time::sleep(RETRY_PAUSE).await;
@@ -111,7 +126,7 @@ async fn catch_up(store: &Store, open: impl Fn(), witness: Option<Witness>) -> O
     }
     store.handles.catalogue.set_doubting(false);
     open();
-    Some(lease)
+    Ok(lease)
 }
 
 /// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.
@@ -123,8 +138,7 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
     Ok(current.is_some_and(|it| it == held || Some(it) == witness.next_lease()))
 }
 
-fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
-    let slot = store.handles.profile.slot();
+fn note_duplicates(store: &Store) {
     let catalogue = store.handles.catalogue.clone();
     store.handles.archive.note_duplicates(move |duplicates| {
         let catalogue = catalogue.clone();
@@ -135,11 +149,11 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
             }
         }
     });
-    let claiming = store.leadership.clone();
-    store.handles.archive.open_sectors(Some(lease), move |sector| {
-        let leadership = claiming.clone();
-        async move { leadership.claim_sector(sector).await }
-    });
+}
+
+fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
+    let slot = store.handles.profile.slot();
+    store.leadership.open_sectors(lease);
     repeat!(jobs, "bookmark", slot * BOOKMARK_INTERVAL_SLOTS, store.recovery => move_bookmark);
     repeat!(jobs, "leeway", slot, store.leadership => review_leeway);
     repeat!(jobs, "verifiers", slot, store.leadership => review_verifiers);

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use metadata::Kind;
 use objects::{Content, Options, Store, Write};
 use prometheus_client::registry::Registry;
-use protocol::{Credits, Peer, SecretKey, SectorId};
+use protocol::{Credits, Peer, Receipt, SecretKey, SectorId};
 use standin::{Conduct, StandIn};
 use tempfile::TempDir;
 use tenants::{Authority, Roster, Tenants};
@@ -72,7 +72,7 @@ async fn run_with<T>(
     let opened = Notify::new();
     let working = async {
         opened.notified().await;
-        while !archive.ready() {
+        while !archive.ready() && standin.world.borrow().free_pads > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
         work(&store).await
@@ -259,4 +259,101 @@ async fn a_takeover_finds_a_copy_whose_piece_is_in_a_lane_that_is_ahead_of_the_l
         assert_eq!(contents(store, &["copy"]).await.0, [Some(b"some bytes".to_vec())]);
     })
     .await;
+}
+
+/// Saves a small file and a large one. Nothing is sealed, and the verifiers then lose their shares.
+async fn save_and_lose_the_shares(standin: &StandIn, folder: &Path) -> Vec<Receipt> {
+    standin.change(|world| world.holds_seals = true);
+    let receipts = run(standin, &folder.join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let mut receipts = Vec::new();
+        for (key, bytes) in FILES {
+            write(store, key, fixtures::file(), Some(bytes)).await;
+        }
+        for key in ["", "small", "large"] {
+            let found = store.reads.version(&fixtures::bucket().key(key), None).await;
+            receipts.push(store.reads.receipt(found.unwrap().unwrap().claim).await.unwrap());
+        }
+        receipts
+    })
+    .await;
+    standin.change(|world| world.opened.clear());
+    receipts
+}
+
+const FILES: [(&str, &[u8]); 2] = [("small", b"some bytes"), ("large", &LARGE)];
+static LARGE: [u8; 2 * standin::SEGMENT_BYTES + 5] = [7; _];
+
+async fn assert_has_the_files(store: &Store) {
+    let found = contents(store, &FILES.map(|(key, _)| key)).await.0;
+    assert!(found == FILES.map(|(_, bytes)| Some(bytes.to_vec())));
+}
+
+#[tokio::test]
+async fn a_rebuild_waits_for_no_seal_although_only_the_lab_has_the_certificates() {
+    let (standin, folder) = start(6).await;
+    save_and_lose_the_shares(&standin, folder.path()).await;
+    run(&standin, &folder.path().join("second"), async |store| {
+        assert_has_the_files(store).await;
+        for (key, bytes) in FILES {
+            let found = store.reads.version(&fixtures::bucket().key(key), None).await;
+            let receipt = store.reads.receipt(found.unwrap().unwrap().claim).await.unwrap();
+            client::verify_with_data(&receipt, &standin.genesis.key, bytes).unwrap();
+        }
+
+        // The lab has renewed the copy that its own receipt names, and the new one ends.
+        let name = fixtures::bucket().key("small");
+        let sector = async || {
+            store.reads.version(&name, None).await.unwrap().unwrap().claim.record.place.sector
+        };
+        let new = sector().await;
+        standin.change(|world| world.holds_seals = false);
+        end_only(&standin, new);
+        while sector().await == new {
+            store.leadership.confirm_lease().await.unwrap();
+        }
+        assert_eq!(contents(store, &["small"]).await.0, [Some(FILES[0].1.to_vec())]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_rebuild_that_can_save_nothing_takes_the_certificates_that_nodes_hold() {
+    let (standin, folder) = start(6).await;
+    let receipts = save_and_lose_the_shares(&standin, folder.path()).await;
+    standin.change(|world| {
+        world.certificates.extend(receipts.into_iter().flat_map(|it| it.certificates))
+    });
+    standin.change(|world| world.free_pads = 0);
+    run(&standin, &folder.path().join("second"), assert_has_the_files).await;
+}
+
+#[tokio::test]
+async fn a_put_that_had_no_answer_stays_deleted_although_its_batch_was_kept() {
+    let (standin, folder) = start(3).await;
+    let (name, nodes) = (fixtures::bucket().key("file"), standin.world.borrow().nodes.clone());
+    standin.change(|world| world.holds_seals = true);
+    run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "older", fixtures::file(), Some(b"some bytes")).await;
+        let before = standin.world.borrow().batches().count();
+        standin.direct(&nodes[0], Conduct::Evasive);
+        tokio::select! {
+            () = write(store, "file", fixtures::file(), Some(b"more bytes")) => panic!("a receipt"),
+            () = standin.until(|world| world.batches().count() > before) => {}
+        }
+    })
+    .await;
+    standin.change(|world| world.sectors.values_mut().for_each(|it| it.open = false));
+    standin.direct(&nodes[0], Conduct::Honest);
+
+    run(&standin, &folder.path().join("first"), async |store| {
+        assert_eq!(contents(store, &["older"]).await.0, [Some(b"some bytes".to_vec())]);
+        assert!(!store.reads.is_being_written(&name).await.unwrap());
+        write(store, "file", Kind::Deletion, None).await;
+    })
+    .await;
+    standin.change(|world| world.holds_seals = false);
+    let rebuilt = async |store: &Store| contents(store, &["file"]).await.0;
+    assert_eq!(run(&standin, &folder.path().join("second"), rebuilt).await, [None]);
 }

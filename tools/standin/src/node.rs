@@ -6,7 +6,7 @@ use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::lanes::{MaskBatch, Open, ShowLock};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
-use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches};
+use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, ListCertified};
 use protocol::{ChainHash, Committed, Peer, PublicKey, Signed};
 
 use crate::{Conduct, Party, World};
@@ -24,6 +24,9 @@ pub(crate) fn router(party: Party) -> Router<Party> {
             Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)
         })
         .route::<ListBatches>(list_batches)
+        .route::<ListCertified>(|party: Party, _, _| async move {
+            Ok(party.when(|world| Some(world.certificates.clone())).await)
+        })
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =
                 party.when(|world| Some(world.sectors[&asked.replica.sector].roots.clone()));

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
 use protocol::{
-    Action, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer, Profile,
-    PublicKey, REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo,
-    SegmentSet, Signed, Tick, Transaction, TransactionId, Window,
+    Action, Certified, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer,
+    Profile, PublicKey, REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId,
+    SectorInfo, SegmentSet, Signed, Tick, Transaction, TransactionId, Window,
 };
 
 use crate::lanes::Lane;
@@ -57,7 +57,7 @@ pub struct World {
     /// While it does, nodes cannot reach the verifiers.
     pub needs_relay: bool,
     /// The nodes that have answered the first challenge of each batch, by its lane and index.
-    pub(crate) opened: HashMap<(LaneId, u32), BTreeSet<PublicKey>>,
+    pub opened: HashMap<(LaneId, u32), BTreeSet<PublicKey>>,
     /// While it does, a batch that fills its segment is never locked.
     pub stalls_full_batches: bool,
     pub(crate) refuses_full_batches: bool,
@@ -73,6 +73,8 @@ pub struct World {
     pub withheld_lists: Option<usize>,
     /// Every batch that a node has signed for, by its hash.
     pub(crate) masked: HashMap<DataRoot, Bytes>,
+    /// The certificates of masked batches that nodes hold.
+    pub certificates: Vec<Certified<Saved>>,
     /// How many reads each node has been asked for.
     pub reads: HashMap<PublicKey, usize>,
     /// While it does not, a demand is rejected.
@@ -126,6 +128,7 @@ impl World {
             forgets_batches: false,
             withheld_lists: None,
             masked: HashMap::new(),
+            certificates: Vec::new(),
             reads: HashMap::new(),
             serves_demands: false,
             demands: Vec::new(),

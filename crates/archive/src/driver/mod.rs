@@ -133,6 +133,26 @@ impl Driver {
         lock(&self.state).batches.values().map(|flight| flight.status.clone()).collect()
     }
 
+    /// Queues a batch that a lane has kept without a receipt, unless it is in flight already.
+    pub(super) fn add_kept(&self, batch: Ciphertext, kept_by: LaneId) -> Arc<BatchStatus> {
+        let mut state = lock(&self.state);
+        let is_same = |it: &&Flight| it.packed.get().is_some_and(|it| it.hash == batch.hash);
+        if let Some(flight) = state.batches.values().find(is_same) {
+            return flight.status.clone();
+        }
+        let id = state.planner.add_batch((batch.bytes.len() / PAGE_BYTES) as u32, self.now());
+        let status = Arc::<BatchStatus>::default();
+        let flight = Flight {
+            status: status.clone(),
+            packed: Arc::new(batch.into()),
+            first_sent: Instant::now(),
+            first_lane: Some(kept_by),
+        };
+        state.batches.insert(id, flight);
+        self.has_news.notify_one();
+        status
+    }
+
     /// Queues a piece that fills a segment.
     pub(super) fn add_full(
         &self,

@@ -186,6 +186,11 @@ impl Flights {
         self.send(id, to, cx);
     }
 
+    /// Takes charge of a batch that has no lane yet.
+    pub(super) fn adopt(&mut self, id: BatchId, batch: Batch) {
+        self.batches.insert(id, batch);
+    }
+
     /// Sends again each batch that has no promising attempt. Returns what those need that found no lane.
     pub(super) fn resend(&mut self, cx: &mut Context) -> Vec<Pads> {
         let is_stranded = |batch: &Batch| {

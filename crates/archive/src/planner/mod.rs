@@ -151,6 +151,18 @@ impl Planner {
         id
     }
 
+    /// Queues a batch that is packed already. A whole catalogue waits for it, so it may take any pad.
+    pub fn add_batch(&mut self, pages: u32, now: Duration) -> BatchId {
+        let id = BatchId(self.next_batch);
+        self.next_batch += 1;
+        let is_full = pages as usize * PAGE_BYTES == self.segment_bytes;
+        let class = if is_full { Class::Full } else { Class::Small };
+        let shape = Shape { need: Need { class, pages, pads: Pads::Any }, is_backlog: is_full };
+        let batch = Batch { shape, since: now, is_patient: true, history: History::default() };
+        self.flights.adopt(id, batch);
+        id
+    }
+
     /// Takes in what has happened. Call [`Planner::poll`] afterwards.
     pub fn handle(&mut self, event: Event, now: Duration) {
         let Self { sectors, commands, flights, .. } = self;

@@ -5,6 +5,8 @@
 //! then closes the key's sectors. The ledger opens a lane only under the current lease, so a gateway
 //! can save nothing behind its successor's back, however long it was paused.
 
+use std::sync::Arc;
+
 use catalogue::Witness;
 use client::SubmitError;
 use protocol::calls::question::LeaseOf;
@@ -68,8 +70,23 @@ impl Leadership {
         }
     }
 
+    /// Only the first call counts, since a run saves under one lease.
+    pub(crate) fn open_sectors(self: &Arc<Self>, lease: LeaseId) {
+        if self.saving_under.set(lease).is_ok() {
+            let claiming = self.clone();
+            self.archive.open_sectors(Some(lease), move |sector| {
+                let leadership = claiming.clone();
+                async move { leadership.claim_sector(sector).await }
+            });
+        }
+    }
+
+    pub(crate) fn has_opened_sectors(&self) -> bool {
+        self.saving_under.get().is_some()
+    }
+
     /// Whether a sector that we have just opened may be used.
-    pub(crate) async fn claim_sector(&self, sector: SectorId) -> bool {
+    async fn claim_sector(&self, sector: SectorId) -> bool {
         let claimed = self.catalogue.claim_sector(self.run, sector).await;
         claimed.inspect_err(|error| tracing::warn!(%sector, %error, "cannot use a sector")).is_ok()
     }

@@ -68,7 +68,9 @@ impl Leadership {
     pub async fn is_ready(&self) -> Result<bool, Failure> {
         // Only a query shows that the database is still there.
         self.probe.query(&self.catalogue).await?;
-        Ok(self.reach() == Reach::VerifiersAndNodes && self.were_verifiers_in_step(self.silence()))
+        Ok(!self.catalogue.is_doubting()
+            && self.reach() == Reach::VerifiersAndNodes
+            && self.were_verifiers_in_step(self.silence()))
     }
 
     /// How long the verifiers may fail us before that counts.

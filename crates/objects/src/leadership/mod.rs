@@ -35,6 +35,8 @@ pub struct Leadership {
     members: watch::Sender<Vec<Run>>,
     /// The lease under which this run recovered.
     lease: OnceLock<LeaseId>,
+    /// The same, but it may be set during the recovery.
+    saving_under: OnceLock<LeaseId>,
     confirmations: Confirmations,
     succession: Mutex<Option<Succession>>,
     /// When 2f+1 verifiers last answered us.
@@ -52,6 +54,7 @@ impl Leadership {
             run: handles.run,
             members: watch::Sender::default(),
             lease: OnceLock::new(),
+            saving_under: OnceLock::new(),
             confirmations: Confirmations::default(),
             succession: Mutex::default(),
             heard_from_quorum: Mutex::default(),

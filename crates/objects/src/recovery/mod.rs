@@ -11,12 +11,15 @@ mod doubts;
 mod read_back;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use archive::Archive;
-use catalogue::{Bookmark, Catalogue, Gap, Progress, Run, RunId, Statement, Witness};
+use catalogue::{
+    Bookmark, Catalogue, CatalogueError, Gap, Progress, Run, RunId, Statement, Witness,
+};
 use client::{Network, NoAnswer, SubmitError};
 use daemon::lock;
 use futures::future::{Either, OptionFuture};
@@ -157,7 +160,7 @@ impl Recovery {
             future::ok(())
         };
         let gaps = survey.gaps();
-        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, note).await?;
+        self.read_back(gaps, note).await?;
         let unreadable = lock(&unreadable).clone();
         for sector in &unreadable {
             survey.progress.held.remove(sector);
@@ -289,8 +292,20 @@ impl Recovery {
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
         let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
-        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
+        self.read_back(gaps, narrow).await?;
         Ok(self.catalogue.gaps().await?)
+    }
+
+    async fn read_back<F: Future<Output = Result<(), CatalogueError>>>(
+        &self,
+        gaps: Vec<Gap>,
+        done: impl Fn(Gap, Vec<Range<u32>>) -> F,
+    ) -> Result<(), CatchUpError> {
+        // A second copy of a batch changes no answer, so it need not outwait any predecessor.
+        let (leadership, [lease, _]) = (self.leadership.clone(), self.catalogue.leases().await?);
+        let open = Box::new(move || leadership.open_sectors(lease));
+        Ok(ReadBack::run(&self.archive, open, &self.catalogue, &self.lost_sectors, gaps, done)
+            .await?)
     }
 
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.

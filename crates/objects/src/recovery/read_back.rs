@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use archive::{Archive, Floors, Found, RecoverError};
+use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
 use catalogue::{Catalogue, CatalogueError, Gap};
 use client::NoAnswer;
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -30,6 +30,7 @@ impl<'a> ReadBack<'a> {
     /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
     pub(crate) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
         archive: &Archive,
+        open_sectors: OpenSectors,
         catalogue: &'a Catalogue,
         lost_sectors: &'a [SectorId],
         gaps: Vec<Gap>,
@@ -41,7 +42,8 @@ impl<'a> ReadBack<'a> {
             of_entry: Some(Box::new(move |claim| in_flight.of(claim))),
             spills: spills.unwrap_or_default(),
         };
-        let recovery = archive::Recovery::new(archive, lost_sectors, floors);
+        let recovery =
+            archive::Recovery::new(archive, lost_sectors, floors).saving_again(open_sectors);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
