@@ -44,6 +44,9 @@ struct Options {
     /// Have the site crash, or be copied while it runs on, with a verifier down.
     #[arg(long, conflicts_with = "terms")]
     outage: bool,
+    /// Also have batches kept without a receipt, verifiers lose their shares, and nodes seal late.
+    #[arg(long, conflicts_with = "outage")]
+    lanes: bool,
     /// Run only this seed, in this process, and print its digest and what it reached.
     #[arg(long)]
     seed: Option<u64>,
@@ -71,7 +74,7 @@ fn run_one(seed: u64, options: &Options) -> bool {
     tracing_subscriber::fmt().with_ansi(false).with_writer(writer).init();
     let outcome = match options.outage {
         true => run::run_outage(seed, options.trace),
-        false => run::run(seed, options.terms, options.trace),
+        false => run::run(seed, options.terms, options.lanes, options.trace),
     };
     outcome.inspect(|report| println!("{report}")).inspect_err(|why| eprintln!("{why}")).is_ok()
 }
@@ -83,6 +86,7 @@ fn run_many(options: &Options) -> bool {
         let mut command = Command::new(&program);
         command.arg(format!("--seed={seed}")).args(options.terms.then_some("--terms"));
         command.args(options.outage.then_some("--outage"));
+        command.args(options.lanes.then_some("--lanes"));
         (seed, command.output().expect("it can start itself"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();

@@ -51,11 +51,17 @@ struct Pace {
 }
 
 /// Gives what the run reached, or the promise that it broke.
-pub(crate) fn run(seed: u64, has_short_terms: bool, is_traced: bool) -> Result<String, String> {
+pub(crate) fn run(
+    seed: u64,
+    has_short_terms: bool,
+    has_lane_faults: bool,
+    is_traced: bool,
+) -> Result<String, String> {
     let folder = new_folder();
     let mut run = Run::new(folder.path(), has_short_terms, seed.is_multiple_of(2));
     run.open(is_traced)?;
 
+    run.network.lanes.misses = if has_lane_faults { 0.15 } else { 0.0 };
     run.links.trouble = rand::random_range(0.0..0.03);
     if has_short_terms {
         run.go_on(STORM_MS / 2, Pace { write_ms: Some(1000), read_ms: 1000, fault_ms: 30_000 });
@@ -187,6 +193,9 @@ impl Run {
         }
         self.network.step();
         self.links.step(&mut self.network);
+        for what in self.network.lanes.news.drain(..) {
+            self.history.borrow_mut().note(what, ());
+        }
     }
 
     /// Sends a request to either gateway, even one that is paused or has lost its lease.
@@ -261,6 +270,10 @@ impl Run {
             }
         };
         self.history.borrow_mut().note(what, (index, until));
+        if self.network.lanes.misses > 0.0 && rand::random() {
+            self.network.lanes.lose_shares();
+            self.history.borrow_mut().note("losses of shares", ());
+        }
     }
 
     fn crash_both(&mut self) {

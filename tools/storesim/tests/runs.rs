@@ -34,6 +34,15 @@ fn files_and_their_deletions_outlast_two_terms() {
 }
 
 #[test]
+fn batches_that_are_kept_without_a_receipt_lose_no_file_and_revive_none() {
+    let reached = run(&["--lanes", "--runs=16"]);
+    for what in ["sent twice", "saved again", "losses of shares", "catalogues lost"] {
+        assert!(reached.contains(what), "no {what} in:\n{reached}");
+    }
+    run(&["--lanes", "--terms", "--runs=3"]);
+}
+
+#[test]
 fn a_site_starts_again_with_a_verifier_down_and_leaves_no_copy_of_itself_stale() {
     run(&["--outage", "--runs=12"]);
 }

@@ -25,7 +25,7 @@ pub(crate) struct Network {
     pool: Pool,
     verifiers: Verifiers,
     nodes: Nodes,
-    lanes: Lanes,
+    pub(crate) lanes: Lanes,
 }
 
 /// The transactions of the next block.
@@ -55,7 +55,7 @@ impl Network {
             return;
         }
         self.verifiers.vote(&self.ledger, &self.lanes, &mut self.pool);
-        self.nodes.work(&self.ledger, &mut self.pool);
+        self.nodes.work(&self.ledger, self.lanes.misses > 0.0, &mut self.pool);
         if !self.pool.0.is_empty() {
             self.ledger.apply_unchecked(self.ledger.height() + 1, std::mem::take(&mut self.pool.0));
             self.nodes.learn(&self.ledger);
@@ -75,10 +75,13 @@ impl Network {
     }
 
     /// Anyone may renew any sector, and its owner is not told. The gateway's key is only the payer.
+    /// If batches miss their challenges, only the sectors with such copies are renewed.
     pub(crate) fn renew_all(&mut self, owner: &SecretKey, ends: Window) {
         let question = SectorsOf { owner: owner.public(), from: SectorId(0) };
         for sector in ask(&self.ledger, question).sectors {
-            self.pool.add(&self.ledger, owner, Action::Renew { sector, ends });
+            if self.lanes.misses == 0.0 || self.lanes.has_unproven(sector) {
+                self.pool.add(&self.ledger, owner, Action::Renew { sector, ends });
+            }
         }
     }
 }

@@ -8,7 +8,9 @@ use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, SealedRoot};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd, MaskBatch};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, SealSoon, Tails, TailsOf};
+use protocol::calls::tails::{
+    BatchList, FreePadsBySeal, ListBatches, ListCertified, SealSoon, Tails, TailsOf,
+};
 use protocol::{
     Action, ChainHash, Committed, LaneId, PadId, PadState, PublicKey, ReplicaId, SealCommit,
     SecretKey, Signed, Stage,
@@ -16,6 +18,9 @@ use protocol::{
 use sim::founding;
 
 use super::{Lanes, Pool, Reply, Request, ask};
+
+/// How long before it is due a late seal is committed.
+const LATE_SEAL_TICKS: u32 = 2;
 
 pub(super) struct Nodes {
     keys: Vec<SecretKey>,
@@ -34,7 +39,7 @@ impl Nodes {
         Self { keys, bytes, unclosed, saved, worked_at }
     }
 
-    pub(super) fn work(&mut self, ledger: &Ledger, pool: &mut Pool) {
+    pub(super) fn work(&mut self, ledger: &Ledger, seals_late: bool, pool: &mut Pool) {
         if std::mem::replace(&mut self.worked_at, ledger.height()) == ledger.height() {
             return;
         }
@@ -46,6 +51,8 @@ impl Nodes {
                 pool.add(ledger, key, Action::OfferPad { pad, seal, root });
             }
             let complete = segments.into_iter().filter(|it| matches!(it.stage, Stage::Complete(_)));
+            let soon = ledger.time().tick.after(LATE_SEAL_TICKS);
+            let complete = complete.filter(|it| !seals_late || it.due <= soon);
             let root = SealedRoot([0; 32]);
             let commits = Vec::from_iter(complete.map(|it| SealCommit {
                 replica: it.replica,
@@ -81,6 +88,11 @@ impl Nodes {
             .or_else(|| request.serve(|_: ExpectLane| Ok(())))
             .or_else(|| request.serve(|_: SealSoon| Ok(())))
             .or_else(|| request.serve(|call| self.mask(ledger, lanes, &key, call)))
+            .or_else(|| {
+                request.serve(|ListCertified { sector, segment }| {
+                    Ok(lanes.certified(LaneId { sector, segment }))
+                })
+            })
             .or_else(|| request.serve(|call| self.read(ledger, call)))
             .or_else(|| request.serve(|call| self.list_roots(ledger, call)))
             .or_else(|| {
