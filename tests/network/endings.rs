@@ -403,6 +403,7 @@ async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
             sql += &format!("DROP TRIGGER tally_{event}_{table};");
         }
     }
+    sql += "ALTER TABLE runs DROP vouched;";
     sql += "ALTER TABLE runs DROP commits; ALTER TABLE versions DROP checksum;";
     for column in ["log_marks", "unheeded", "outwaited"] {
         sql += &format!("ALTER TABLE head DROP {column};");

@@ -3,7 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+use bytes::Bytes;
 use client::Network;
+use futures::future::join_all;
 use net::Router;
 use protocol::Peer;
 use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Leeway};
@@ -160,6 +162,76 @@ async fn reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends()
     assert_refused(rig.read("key").await, (503, "ServiceUnavailable"));
     paused.iter().for_each(Process::resume);
     assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+}
+
+/// The other price: a known rival takes over without waiting for a verifier that it cannot reach.
+#[tokio::test]
+async fn once_a_standby_has_waited_a_halt_stops_reads_until_it_ends() {
+    let (rig, bytes) = (apart(false).await, random_bytes(1000));
+    rig.save("key", &bytes).await;
+    wait_for_leeway(&rig, &rig.verifiers()[3], true).await;
+    rig.gateways()[1].restart().await;
+    wait_for_leeway(&rig, &rig.verifiers()[3], false).await;
+    let paused = halt_ledger(&rig);
+    let refusal = wait_for_some("a refusal", async || rig.read("key").await.err()).await;
+    assert_refused(Err::<(), _>(refusal), (503, "ServiceUnavailable"));
+    rig.gateways()[1].kill().await;
+    paused.iter().for_each(Process::resume);
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+}
+
+/// Each gateway saves a version of one key, and `between` comes before the second.
+async fn save_at_both_and_halt(rig: &Rig, between: impl AsyncFnOnce()) -> (Bytes, Vec<Process>) {
+    let late = random_bytes(1000);
+    rig.save("key", &random_bytes(1000)).await;
+    between().await;
+    wait_for("a save", async || rig.s3_at(1).put(BUCKET, "key", late.clone()).await.is_ok()).await;
+    for verifier in &rig.verifiers() {
+        wait_for_leeway(rig, verifier, true).await;
+    }
+    let paused = halt_ledger(rig);
+    join_all(rig.gateways().iter().map(Process::kill)).await;
+    (late, paused)
+}
+
+#[tokio::test]
+async fn gateways_that_share_a_catalogue_serve_reads_however_often_all_restart_in_a_halt() {
+    let rig = Setup { gateways: 2, postgres: true, ..Setup::default() }.start().await;
+    let (gateways, (late, paused)) =
+        (rig.gateways(), save_at_both_and_halt(&rig, async || ()).await);
+    for _ in 0..2 {
+        join_all(gateways.iter().map(Process::kill)).await;
+        join_all(gateways.iter().map(Process::restart)).await;
+        for at in [0, 1] {
+            assert_eq!(first_answer(&rig.s3_at(at), "key").await.unwrap(), late);
+        }
+    }
+    assert_refused(rig.s3().put(BUCKET, "new", late.clone()).await, (503, "ServiceUnavailable"));
+    paused.iter().for_each(Process::resume);
+    wait_for("a save", async || rig.s3().put(BUCKET, "new", late.clone()).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn but_they_serve_none_from_an_old_copy_of_it() {
+    let rig = Setup { gateways: 2, ..Setup::default() }.start().await;
+    let (gateways, shared, old) =
+        (rig.gateways(), config(&rig).shared_dir.unwrap(), rig.path("old"));
+    let back_up = async || {
+        join_all(gateways.iter().map(Process::freeze)).await;
+        copy_files(&shared, &old);
+        gateways.iter().for_each(Process::resume);
+    };
+    let (late, paused) = save_at_both_and_halt(&rig, back_up).await;
+    fs::remove_dir_all(&shared).unwrap();
+    copy_files(&old, &shared);
+    let complaints = || gateways.iter().map(|it| it.log().matches("cannot catch up").count()).sum();
+    let (s3, before): (_, usize) = (rig.s3(), complaints());
+    join_all(gateways.iter().map(Process::restart)).await;
+    let (answer, ()) = tokio::join!(first_answer(&s3, "key"), async {
+        wait_for("a gateway to find the ledger halted", async || complaints() > before).await;
+        paused.iter().for_each(Process::resume);
+    });
+    assert_eq!(answer.unwrap(), late);
 }
 
 const WAITING: &str = "writes wait until that has run out";

@@ -47,6 +47,7 @@ mod terms;
 mod tests;
 mod uploads;
 mod versions;
+mod vouching;
 mod witness;
 mod writer;
 

@@ -54,6 +54,13 @@ pub enum Reach {
     VerifiersAndNodes = 2,
 }
 
+impl Run {
+    /// Whether it has heard of a commit that came after this roll was read.
+    pub fn has_beaten_since(&self, roll: &[Run]) -> bool {
+        roll.iter().all(|was| was.id != self.id || was.beats + 1 < self.beats)
+    }
+}
+
 impl Catalogue {
     /// The [`Newcomer::owner`] of the gateways that have joined, or `None` if none ever has.
     pub async fn owner(&self) -> Result<Option<String>> {
@@ -70,7 +77,11 @@ impl Catalogue {
             }
             run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
             let id = serials::next(db)?.0;
-            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0, 0, 0)", (id, &post, &folders))?;
+            run(
+                db,
+                "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0, 0, 0, 0)",
+                (id, &post, &folders),
+            )?;
             Ok(Some(RunId(id)))
         };
         Ok(self.db.write(write).await?.inspect(|&run| self.db.write_as(run)))
@@ -109,7 +120,11 @@ impl Catalogue {
             });
             runs.map(Some)
         };
-        self.db.write_soon(write).await
+        let runs = self.db.write_soon(write).await?;
+        if let Some(witness) = self.witness.get().filter(|_| runs.is_some()) {
+            witness.saw_beats(beats + 1)?;
+        }
+        Ok(runs)
     }
 
     pub async fn set_reach(&self, ours: RunId, reach: Reach) -> Result<()> {

@@ -131,7 +131,7 @@ CREATE TABLE copies (
     PRIMARY KEY (version, sector, sectors)
 ) STRICT;
 
--- Each lane that a batch was sent to, if there was more than one: see duplicates.rs.
+-- Each lane that a batch was sent to, if there was more than one, or was read back from: see duplicates.rs.
 CREATE TABLE duplicates (
     hash BLOB NOT NULL,
     sector INTEGER NOT NULL,
@@ -298,7 +298,9 @@ CREATE TABLE runs (
     retired INTEGER NOT NULL,
     reach INTEGER NOT NULL DEFAULT 0,
     -- In PostgreSQL, how many transactions it has committed: see continuity.rs.
-    commits INTEGER NOT NULL DEFAULT 0
+    commits INTEGER NOT NULL DEFAULT 0,
+    -- Its successor has found all its writes here: see vouching.rs.
+    vouched INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 
 -- Which run appends to each sector that the bookmark has not passed.

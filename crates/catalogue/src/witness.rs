@@ -5,6 +5,8 @@
 //! notes there its lease, its run once that is level, and each version as it is recorded. A
 //! catalogue that has all three has everything before them. A later run also notes the lease that it
 //! asks for, since it may stop before the ledger has answered. Leeway that was given up is noted too.
+//!
+//! A gateway that shares its catalogue has seen only its own writes: see [`super::vouching`].
 
 use std::fs::File;
 use std::io;
@@ -25,8 +27,13 @@ const VERSION_AT: u64 = 16;
 const LEEWAY_FLOOR_AT: u64 = 24;
 const NEXT_LEASE_AT: u64 = 32;
 const UNHEEDED_AT: u64 = 40;
+const BEATS_AT: u64 = 48;
+const JOINED_AT: u64 = 56;
 
-pub struct Witness(File);
+pub struct Witness {
+    file: File,
+    is_shared: bool,
+}
 
 impl Witness {
     /// `None` if this machine has no such place that is ours alone.
@@ -37,7 +44,46 @@ impl Witness {
         options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
         let file = options.open(Path::new(MEMORY).join(name)).ok()?;
         let is_ours = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
-        is_ours.then_some(Self(file))
+        is_ours.then_some(Self { file, is_shared: false })
+    }
+
+    /// The same, for one of several gateways on a catalogue.
+    pub fn of_one_among_several(owner: &str) -> Option<Self> {
+        Some(Self { is_shared: true, ..Self::of(&format!("{owner}, sharing"))? })
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    pub(crate) fn saw_beats(&self, beats: i64) -> io::Result<()> {
+        self.file.write_all_at(&beats.to_le_bytes(), BEATS_AT)
+    }
+
+    /// Notes a run that has joined, and gives the one before it if that never became level.
+    pub(crate) fn replace_joined(&self, run: RunId) -> io::Result<Option<u64>> {
+        let before = self.word(JOINED_AT);
+        self.file.write_all_at(&run.0.to_le_bytes(), JOINED_AT).map(|()| before)
+    }
+
+    /// The last run that was level here, and its lease, if the database has all that it wrote.
+    pub(crate) fn last_run_in(&self, db: Db) -> Result<Option<(u64, LeaseId)>> {
+        let [Some(lease), Some(run), Some(version)] =
+            [LEASE_AT, RUN_AT, VERSION_AT].map(|at| self.word(at))
+        else {
+            return Ok(None);
+        };
+        let [floor, unheeded] = self.leeway();
+        let beats = self.word(BEATS_AT).filter(|_| self.is_shared).unwrap_or_default();
+        let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1 AND beats >= ?5
+                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))
+                   AND EXISTS (SELECT 1 FROM head WHERE (leeway_floor, unheeded) >= (?3, ?4))";
+        Ok(exists(db, sql, (run, version, floor, unheeded, beats))?
+            .then_some((run, LeaseId(lease))))
+    }
+
+    pub(crate) fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, is_shared: self.is_shared })
     }
 
     /// The lease that a run has asked for since the last was level, if any has.
@@ -49,19 +95,19 @@ impl Witness {
     pub fn leases_to_take(&self) -> Result<[LeaseId; 2]> {
         let held = self.word(LEASE_AT).ok_or_else(|| io::Error::other("its witness is empty"))?;
         let next = self.next_lease().unwrap_or_else(|| LeaseId(rand::random()));
-        self.0.write_all_at(&next.0.to_le_bytes(), NEXT_LEASE_AT)?;
+        self.file.write_all_at(&next.0.to_le_bytes(), NEXT_LEASE_AT)?;
         Ok([next, LeaseId(held)])
     }
 
     pub(crate) fn saw(&self, version: Serial) -> io::Result<()> {
-        self.0.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
+        self.file.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
     }
 
     /// The floor only rises, and for one floor the unheeded seats only grow.
     pub(crate) fn saw_leeway(&self, floor: Tick, unheeded: u64) -> io::Result<()> {
         let [floor, unheeded] = self.leeway().max([floor.0, unheeded]);
-        self.0.write_all_at(&floor.to_le_bytes(), LEEWAY_FLOOR_AT)?;
-        self.0.write_all_at(&unheeded.to_le_bytes(), UNHEEDED_AT)
+        self.file.write_all_at(&floor.to_le_bytes(), LEEWAY_FLOOR_AT)?;
+        self.file.write_all_at(&unheeded.to_le_bytes(), UNHEEDED_AT)
     }
 
     fn leeway(&self) -> [u64; 2] {
@@ -70,17 +116,17 @@ impl Witness {
 
     fn word(&self, at: u64) -> Option<u64> {
         let mut bytes = [0; 8];
-        self.0.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
+        self.file.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
     }
 }
 
 impl Catalogue {
     /// From now on, versions are witnessed. The catalogue must be level, under this lease.
     pub fn call_witness(&self, witness: Witness, run: RunId, lease: LeaseId) {
-        let begun = witness.0.set_len(0).and_then(|()| {
+        let begun = witness.file.set_len(0).and_then(|()| {
             witness.saw(Serial(0))?;
-            witness.0.write_all_at(&run.0.to_le_bytes(), RUN_AT)?;
-            witness.0.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
+            witness.file.write_all_at(&run.0.to_le_bytes(), RUN_AT)?;
+            witness.file.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
         });
         if begun.is_ok() {
             _ = self.witness.set(witness);
@@ -91,13 +137,8 @@ impl Catalogue {
     pub async fn witnessed_lease(&self, witness: &Witness) -> Result<Option<LeaseId>> {
         let [latest, before] = self.leases().await?;
         let lease = if witness.next_lease() == Some(latest) { before } else { latest };
-        let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
-        let Some((run, version)) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
-        let [floor, unheeded] = witness.leeway();
-        let marks = (run, version, floor, unheeded);
-        let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1
-                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))
-                   AND EXISTS (SELECT 1 FROM head WHERE (leeway_floor, unheeded) >= (?3, ?4))";
-        Ok(self.db.read(move |db: Db| exists(db, sql, marks)).await?.then_some(lease))
+        let witness = witness.try_clone()?;
+        let last = self.db.read(move |db: Db| witness.last_run_in(db)).await?;
+        Ok(last.map(|(_, witnessed)| witnessed).filter(|witnessed| *witnessed == lease))
     }
 }

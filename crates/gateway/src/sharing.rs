@@ -43,11 +43,10 @@ impl Config {
         Some(Link { url: self.postgres.clone()?, ca_file: self.postgres_ca_file.clone() })
     }
 
-    /// Only a gateway that writes its catalogue alone has seen every write. A copy in another folder
-    /// has no witness, since the original may still be running.
+    /// A copy in another folder has no witness, since the original may still be running.
     pub(crate) fn witness(&self, owner: &str) -> Option<Witness> {
-        let folder = self.data_dir.canonicalize().ok().filter(|_| self.is_alone())?;
-        Witness::of(&format!("{owner} in {}", folder.display()))
+        let name = format!("{owner} in {}", self.data_dir.canonicalize().ok()?.display());
+        if self.is_alone() { Witness::of(&name) } else { Witness::of_one_among_several(&name) }
     }
 
     pub(crate) fn newcomer(&self, owner: &str) -> io::Result<Newcomer> {

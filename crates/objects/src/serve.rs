@@ -4,8 +4,9 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalogue::Witness;
+use catalogue::{Run, Witness};
 use daemon::Jobs;
+use futures::future::OptionFuture;
 use protocol::LeaseId;
 
 use crate::Store;
@@ -90,6 +91,10 @@ async fn catch_up(
 ) -> Result<LeaseId, &'static str> {
     let known = store.leadership.next_members().await;
     let is_intact = match &witness {
+        Some(witness) if witness.is_shared() => {
+            insist(|| store.handles.catalogue.vouch(witness, store.handles.run)).await;
+            false
+        }
         Some(witness) => insist(|| is_intact(store, witness)).await,
         None => false,
     };
@@ -97,19 +102,17 @@ async fn catch_up(
         tracing::info!("the catalogue is as it was left, so reads are served while we catch up");
         open();
     }
-    let lease = loop {
-        match store.recovery.try_to_recover(&known, witness.as_ref().filter(|_| is_intact)).await {
-            Ok(Some(lease)) => break lease,
-            Ok(None) => {}
-            Err(CatchUpError::Leased) if is_intact => return Err(DEPOSED),
-            // The next attempt would take a new lease, and close the sectors that this one opened.
-            Err(error) if store.leadership.has_opened_sectors() => {
-                tracing::warn!(%error, "cannot catch up yet");
-                return Err("it was interrupted while it saved a batch again");
-            }
-            Err(error) => tracing::warn!(%error, "cannot catch up yet"),
+    let halt = witness.as_ref().filter(|it| it.is_shared());
+    let halt = halt.map(|witness| store.leadership.until_vouched_for_in_a_halt(witness, &known));
+    let lease = tokio::select! {
+        biased;
+        lease = recover(store, &known, witness.as_ref().filter(|_| is_intact)) => lease?,
+        Some(()) = OptionFuture::from(halt) => {
+            tracing::info!("the ledger is halted, but the catalogue is as it was left, so reads are served");
+            open();
+            store.leadership.until_halt_is_over().await;
+            return Err("the ledger is no longer halted");
         }
-        store.leadership.next_members().await;
     };
     // Only a write can make a predecessor's answers stale.
     while !insist(|| store.handles.catalogue.has_outwaited(lease)).await {
@@ -127,6 +130,27 @@ async fn catch_up(
     store.handles.catalogue.set_doubting(false);
     open();
     Ok(lease)
+}
+
+async fn recover(
+    store: &Store,
+    known: &[Run],
+    intact: Option<&Witness>,
+) -> Result<LeaseId, &'static str> {
+    loop {
+        match store.recovery.try_to_recover(known, intact).await {
+            Ok(Some(lease)) => return Ok(lease),
+            Ok(None) => {}
+            Err(CatchUpError::Leased) if intact.is_some() => return Err(DEPOSED),
+            // The next attempt would take a new lease, and close the sectors that this one opened.
+            Err(error) if store.leadership.has_opened_sectors() => {
+                tracing::warn!(%error, "cannot catch up yet");
+                return Err("it was interrupted while it saved a batch again");
+            }
+            Err(error) => tracing::warn!(%error, "cannot catch up yet"),
+        }
+        store.leadership.next_members().await;
+    }
 }
 
 /// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.

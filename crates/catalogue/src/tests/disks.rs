@@ -330,3 +330,31 @@ async fn a_catalogue_that_has_forgotten_a_renunciation_of_leeway_is_not_intact()
     catalogue.db.write(|db| db.batch("UPDATE head SET unheeded = 0")).await.unwrap();
     assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_shared_catalogue_is_vouched_for_only_once_each_gateway_has_found_its_last_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let witness = |post| Witness::of_one_among_several(&format!("{folder:?} {post}")).unwrap();
+    let start = async |post: &'static str| {
+        let catalogue = Catalogue::open(file_in(&folder)).await.unwrap();
+        let newcomer = Newcomer { owner: "us".into(), post: post.into(), folders: String::new() };
+        let run = catalogue.join(newcomer).await.unwrap().unwrap();
+        catalogue.vouch(&witness(post), run).await.unwrap();
+        (catalogue, run)
+    };
+    for post in ["a", "b"] {
+        let (catalogue, run) = start(post).await;
+        catalogue.become_level(run, run).await.unwrap();
+        catalogue.call_witness(witness(post), run, LeaseId(2));
+        catalogue.beat(run, 0, Vec::new()).await.unwrap().unwrap();
+    }
+    let (catalogue, a) = start("a").await;
+    let lease = async |living| catalogue.vouched_lease(&witness("a"), living).await.unwrap();
+    assert_eq!(lease(vec![a]).await, None, "the other has not started");
+    witness("b").saw_beats(2).unwrap();
+    assert_eq!(lease(vec![a, start("b").await.1]).await, None, "a beat is missing");
+    witness("b").saw_beats(1).unwrap();
+    let b = start("b").await.1;
+    assert_eq!(lease(vec![a]).await, None, "a newcomer may have become level and died");
+    assert_eq!(lease(vec![a, b]).await, Some(LeaseId(2)));
+}

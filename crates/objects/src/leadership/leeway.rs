@@ -102,8 +102,9 @@ impl Leadership {
     /// Spares the next gateway to start a wait, unless the ledger seems to have halted.
     pub async fn leave_no_leeway(&self) -> Result<(), CatchUpError> {
         match self.last_said().filter(|said| said.currency != Currency::Aged) {
-            Some(said) => self.renounce_leeway(said).await,
-            None => Ok(()),
+            // Until it has caught up, its witness would not hear of this.
+            Some(said) if !self.catalogue.is_doubting() => self.renounce_leeway(said).await,
+            _ => Ok(()),
         }
     }
 

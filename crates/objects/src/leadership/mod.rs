@@ -3,6 +3,7 @@
 //! A [lease] on the ledger picks one catalogue. Its gateways keep track of each other's
 //! [membership], and each confirms the lease [before every answer](read_lease).
 
+mod halt;
 mod lease;
 mod leeway;
 mod membership;
@@ -37,6 +38,8 @@ pub struct Leadership {
     lease: OnceLock<LeaseId>,
     /// The same, but it may be set during the recovery.
     saving_under: OnceLock<LeaseId>,
+    /// The only lease under which this run answers, if it has opened during a halt.
+    reading_under: OnceLock<LeaseId>,
     confirmations: Confirmations,
     succession: Mutex<Option<Succession>>,
     /// When 2f+1 verifiers last answered us.
@@ -54,6 +57,7 @@ impl Leadership {
             run: handles.run,
             members: watch::Sender::default(),
             lease: OnceLock::new(),
+            reading_under: OnceLock::new(),
             saving_under: OnceLock::new(),
             confirmations: Confirmations::default(),
             succession: Mutex::default(),

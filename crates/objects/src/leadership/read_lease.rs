@@ -157,6 +157,9 @@ impl Leadership {
             said = self.network.ask_for_recent(&question, ASK_TIMEOUT, will_do).await?;
         }
         let Some(lease) = said.lease else { return Ok(None) };
+        if self.reading_under.get().is_some_and(|vouched| *vouched != lease) {
+            return Ok(None);
+        }
         // An intact catalogue answers while it passes from one lease to the next.
         if held.is_none() && !self.catalogue.leases().await?.contains(&lease) {
             return Ok(None);

@@ -323,9 +323,7 @@ impl Recovery {
     ) -> Result<Option<LeaseId>, CatchUpError> {
         let runs = self.leadership.members();
         let living = || runs.iter().filter(|run| !run.retired);
-        let has_beaten =
-            |run: &Run| known.iter().all(|was| was.id != run.id || was.beats + 1 < run.beats);
-        let witness = match living().find(|run| run.level && has_beaten(run)) {
+        let witness = match living().find(|run| run.level && run.has_beaten_since(known)) {
             Some(peer) if living().any(|run| run.id == self.run && run.folders != peer.folders) => {
                 return Err(CatchUpError::Apart);
             }
