@@ -35,8 +35,21 @@ Two more ways to miss a copy were found by reading. Duplicates were looked up on
 A copy, or a multipart upload's completion, can name a piece in another gateway's lane. If the ledger lacked that piece when the writer was taken over, its entry was dropped as no file. Deleting the key was then needless, and a later rebuild showed the file.
 Freezing the living gateways' lanes would have stalled their uploads. Instead the takeover waits until 2f+1 verifiers list the last batch that the catalogue has of each open sector, which takes at most a slot.
 
+## A batch that is kept without a receipt
+
+After a crash, such a batch left its sector unread until it was sealed, so every older name waited. It is usually kept so because a node died, and the seal needs that node.
+An independent check met the same wait for acknowledged files: one verifier had missed them, and another was down at the rebuild.
+
+| option | why not, or why |
+|---|---|
+| Have the ledger certify whatever it keeps | A copy that failed its first challenge would get a receipt |
+| Keep only its entries' keys in doubt until the seal | Those keys would wait for a repair. Renewals, settings, parts, charges and tombstones would each need a state for it |
+| **Take a holder's certificate, or else save the same bytes in a fresh lane** | Chosen. Entries name a batch by its hash, so nothing else changes, and no key waits |
+
+The recovery gives the verifiers 1 s, and the holders 3 s more. The gateway opens sectors before it is level only if it needs them for this. If that attempt is then interrupted it starts afresh, since the next would close its own sectors.
+
 ## What remains
 
-- After a crash, a batch that was kept without a receipt leaves its sector unread until it is sealed, and so every older name waits, and not only its own. Saving its bytes in a fresh lane would end that.
+- If nobody has a certificate for a batch, a node of its lane is down, and the gateway can save nothing at all, the sector is still a gap, and all older names wait.
 - Of the gateway's network tests, only `leases`, two of `s3` and one of `keeping` were run here, and passed. `endings`, `gateways`, `renewal`, `large_uploads` and the rest of those two were not. No latency has been measured on real processes.
 - The changes to the tests in `crates/archive` have had no independent check.

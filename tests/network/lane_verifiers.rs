@@ -87,9 +87,9 @@ async fn a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_
     let receipt = rig.s3().receipt(BUCKET, &files[3].0).await.unwrap();
     rig.gateways()[0].pause();
     rig.holders(&receipt)[0].kill().await;
-    verifiers[3].restart().await;
-    wait_until_it_answers(&rig, &verifiers[3]).await;
     verifiers[0].kill().await;
+    fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
+    join_all([&verifiers[0], &verifiers[3]].map(Process::restart)).await;
     assert_a_rebuild_finds(&rig, &files).await;
 }
 

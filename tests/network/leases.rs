@@ -189,9 +189,7 @@ async fn save_at_both_and_halt(rig: &Rig, between: impl AsyncFnOnce()) -> (Bytes
     for verifier in &rig.verifiers() {
         wait_for_leeway(rig, verifier, true).await;
     }
-    let paused = halt_ledger(rig);
-    join_all(rig.gateways().iter().map(Process::kill)).await;
-    (late, paused)
+    (late, halt_ledger(rig))
 }
 
 #[tokio::test]
@@ -222,6 +220,7 @@ async fn but_they_serve_none_from_an_old_copy_of_it() {
         gateways.iter().for_each(Process::resume);
     };
     let (late, paused) = save_at_both_and_halt(&rig, back_up).await;
+    join_all(gateways.iter().map(Process::kill)).await;
     fs::remove_dir_all(&shared).unwrap();
     copy_files(&old, &shared);
     let complaints = || gateways.iter().map(|it| it.log().matches("cannot catch up").count()).sum();

@@ -225,6 +225,46 @@ async fn a_rebuild_notes_two_copies_of_a_piece_although_it_reads_them_in_differe
 }
 
 #[tokio::test]
+async fn a_file_that_was_saved_again_lasts_while_a_duplicate_of_its_second_piece_does() {
+    let (standin, folder) = start(6).await;
+    let (name, bytes) = (fixtures::bucket().key("file"), vec![7; standin::SEGMENT_BYTES]);
+    let claim = async |store: &Store| Some(store.reads.version(&name, None).await.unwrap()?.claim);
+    let first = run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(&bytes)).await;
+        claim(store).await.unwrap()
+    })
+    .await;
+    standin.change(|world| world.sectors.values_mut().for_each(|it| it.ends = it.ends.after(1)));
+
+    // As a rescue would.
+    let mut registry = Registry::default();
+    let mut jobs = Jobs::new(&mut registry);
+    let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
+    let archive = Archive::start(network, None, &mut registry, &mut jobs);
+    archive.open_sectors(None, |_| async { true });
+    let mut writer = archive.bulk_writer(&name.bucket.tenant, bytes.len() as u64);
+    writer.write(&bytes).await.unwrap();
+    let second = archive.save(first.entry.label.clone(), Some(vec![writer.finish().unwrap()]));
+    let piece = second.await.unwrap().claim.pieces[0].place.sector;
+    drop(jobs);
+
+    let rebuilt = folder.path().join("rebuilt");
+    run(&standin, &rebuilt, async |_| ()).await;
+    standin.change(|world| _ = world.keep_again(piece));
+    run(&standin, &rebuilt, async |store| {
+        let before = claim(store).await.unwrap();
+        standin.change(|world| _ = world.forgotten.insert(piece));
+        end_only(&standin, before.record.place.sector);
+        while claim(store).await.as_ref() == Some(&before) {
+            store.leadership.confirm_lease().await.unwrap();
+        }
+        assert!(contents(store, &["file"]).await.0 == [Some(bytes.clone())]);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_takeover_finds_a_copy_whose_piece_is_in_a_lane_that_is_ahead_of_the_ledger() {
     let (standin, folder) = start(3).await;
     let [original, copy] = ["original", "copy"].map(|key| fixtures::bucket().key(key));
