@@ -11,7 +11,7 @@ of which about 23 went to the stranger's calls, and their threads waited for a c
 **The fix.** Each thread that runs calls reads from the kernel how long it has waited for a core (`net::scarcity`). Once that is over half as long as it has run, an address is charged for its processor time
 at a price that rises with the square of the wait, up to 32 times. So its share shrinks from half of the threads to a sixty-fourth of a core for each thread, and no further. Nothing is refused or closed.
 
-An address pays the ordinary price for ten minutes after a known key has called from it, so a crowd of nodes or gateways behind one address is treated as before, handshakes included.
+At first an address paid the ordinary price for ten minutes after any known key had called from it, so a crowd of nodes or gateways behind one address was treated as before, handshakes included.
 A verifier knows the keys that have [rations of their own](../docs/operations/verifier.md). A node knows the other nodes, and the owners that have announced batches to it since it started.
 Closing connections that take no replies would have stopped only this script, and not a stranger that reads its replies.
 
@@ -21,6 +21,23 @@ On three cores with two busy loops, which other work shared too, three attacks f
 
 **The cost.** On a machine that is that busy, an honest address with no known key, such as a reader with receipts, is slowed if it needs more than that sixty-fourth.
 
-**What remains.** The old share is still open to a party that has a stake, that shares an address with one that has, or that has dozens of addresses. A lower share for all unknown addresses together would also ration
-the handshakes of thousands of honest nodes after a verifier's restart. On a kernel without `/proc/thread-self/schedstat` the share stays fixed.
-`a_party_with_a_stake_gives_way_too_if_it_takes_all_that_it_can` shows the first case, and is expected to fail.
+## A stake, or dozens of addresses
+
+That fix left the old share to anybody with one sector's price in an account, and a sixty-fourth to each of any number of addresses. Being known was all or nothing, and nearly free.
+
+Now a key has a [weight](bug-one-payer-holds-up-demands.md#a-hundred-keys), and the price of an address's time is at most the inverse of its heaviest key's weight. The payer of all the storage keeps its whole share, and a mere balance buys no more than a stranger gets.
+At a node, an owner's weight is its part of that node's lanes.
+
+- Addresses that weigh under a hundred-thousandth have one share among them. A key's weight counts at eight addresses at most.
+- An address is left out of that share until its first handshake ends, so thousands of nodes can call a verifier that has just started.
+- A handshake from a known address runs at the ordinary price, since a heavier key may be calling. The rest is charged when it ends, by the key that it showed.
+
+| option, argued and not built | why not |
+|---|---|
+| Raise the price for any known party that has used up its share | An honest gateway does that whenever it sends to a busy node, and would be held to a sixty-fourth for as long as it wanted more |
+| The same, after seconds of unbroken use | A party could stay just under the threshold |
+| A share for each known key | Keys that hold a balance are cheap, and each would add a share |
+
+`a_party_with_a_stake_gives_way_too_if_it_takes_all_that_it_can` was expected to fail, and passes unchanged. Three more tests in `net::meter` and one in `net::homes` hold the rest. No attack by a staked party was run on whole processes.
+
+**The limit.** An address above that weight always has a sixty-fourth. A party with dozens of nodes, or dozens of such payers, looks like dozens of honest ones, and takes turns with them. Small honest payers take turns with strangers while the machine is short of cores.

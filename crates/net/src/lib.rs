@@ -31,6 +31,7 @@ mod budget;
 mod client;
 mod cookie;
 mod error;
+mod homes;
 mod inflow;
 mod limits;
 mod meter;

@@ -6,8 +6,9 @@
 //! take turns. Nothing is refused or closed, so a crowd of honest callers behind one
 //! address is at worst served at half the speed.
 //!
-//! Half is too much when the machine is short of cores. So an address from which no
-//! [known](crate::Router::know) key has lately called then pays a higher [price](scarcity::price).
+//! Half is too much when the machine is short of cores. Time then has a [price](scarcity::price),
+//! which shrinks an address's share towards the [weight](crate::Router::know) of the heaviest key
+//! that has lately called from it. Addresses that weigh next to nothing have one such share among them.
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -19,7 +20,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
-use fair::Rate;
+use fair::{Rate, Weight};
 use protocol::PublicKey;
 use tokio::runtime::{self, Handle};
 
@@ -33,8 +34,12 @@ const BURST: Duration = Duration::from_millis(50);
 const LONGEST_STEP: Duration = Duration::from_millis(25);
 /// A connection that has had its thread for this long reads no more until others have had it.
 const SLICE: Duration = Duration::from_millis(1);
-/// How long a known key's call keeps its address at the ordinary price.
-const KNOWN_FOR: Duration = Duration::from_secs(600);
+/// How long an address keeps the weight of a key that has called from it.
+pub(crate) const KNOWN_FOR: Duration = Duration::from_secs(600);
+/// How often a connection's key is weighed.
+const WEIGHING_INTERVAL: Duration = Duration::from_secs(1);
+/// An address that weighs less has no share of its own on a busy machine.
+const LIGHT: Weight = Weight::part(1, 100_000);
 /// Shares that are neither in use nor in debt are forgotten once there are this many.
 const LEAST_SWEPT: usize = 1024;
 
@@ -50,6 +55,13 @@ pub(crate) enum Party {
     Address(IpAddr),
 }
 
+#[derive(PartialEq, Eq, Hash)]
+enum Holder {
+    One(Party),
+    Strangers,
+    LightAddresses,
+}
+
 /// The shares of all parties on all of a server's runtimes.
 pub(crate) struct Meters {
     shares: Mutex<Shares>,
@@ -59,8 +71,7 @@ pub(crate) struct Meters {
 
 #[derive(Default)]
 struct Shares {
-    /// `None` is all strangers together.
-    by_party: HashMap<(runtime::Id, Option<Party>), Arc<Share>>,
+    by_party: HashMap<(runtime::Id, Holder), Arc<Share>>,
     kept_at_last_sweep: usize,
 }
 
@@ -69,14 +80,30 @@ struct Shares {
 pub(crate) struct Meter {
     own: Arc<Share>,
     strangers: Option<Arc<Share>>,
-    may_give_way: bool,
+    /// Shared by all light addresses. `None` for a caller that never gives way.
+    light: Option<Arc<Share>>,
+    caller: Arc<Mutex<Caller>>,
     /// Held by the first of one connection's calls that wait.
     calls: Arc<tokio::sync::Mutex<()>>,
 }
 
+/// What is known of a connection's key.
+enum Caller {
+    /// Its handshake has not ended. It has had processor time that is `unpriced`, and that will
+    /// cost `at_most` so much.
+    Unnamed {
+        unpriced: Duration,
+        at_most: Duration,
+    },
+    Weighed {
+        at: Instant,
+    },
+}
+
 struct Share {
     thread_seconds: Rate,
-    known_until: Mutex<Option<Instant>>,
+    /// An address's weight, and until when it lasts. `None` until a handshake from it has ended.
+    weight: Mutex<Option<(Weight, Instant)>>,
     /// Held by the first of those who wait.
     queue: tokio::sync::Mutex<()>,
 }
@@ -95,9 +122,14 @@ impl Meters {
         };
         let is_stranger = matches!(party, Party::Address(_));
         Meter {
-            own: share(Some(party), PARTY_SHARE),
-            strangers: is_stranger.then(|| share(None, STRANGERS_SHARE)),
-            may_give_way: is_stranger && self.knows_keys,
+            own: share(Holder::One(party), PARTY_SHARE),
+            strangers: is_stranger.then(|| share(Holder::Strangers, STRANGERS_SHARE)),
+            light: (is_stranger && self.knows_keys)
+                .then(|| share(Holder::LightAddresses, PARTY_SHARE)),
+            caller: Arc::new(Mutex::new(Caller::Unnamed {
+                unpriced: Duration::ZERO,
+                at_most: Duration::ZERO,
+            })),
             calls: Arc::default(),
         }
     }
@@ -116,16 +148,33 @@ impl Shares {
 }
 
 impl Meter {
-    /// Lets this address keep its whole share on a busy machine, if its caller is known.
-    pub(crate) fn recognise(&self, is_known: impl FnOnce() -> bool) {
+    /// Gives this address its caller's weight, unless it has more. It must be called when a
+    /// handshake ends, however that went.
+    pub(crate) fn recognise<W: Into<Weight>>(&self, weigh: impl FnOnce() -> W) {
         let now = Instant::now();
-        if self.gives_way(now + KNOWN_FOR / 2) && is_known() {
-            *lock(&self.own.known_until) = Some(now + KNOWN_FOR);
+        let mut caller = lock(&self.caller);
+        let (unpriced, at_most) = match *caller {
+            Caller::Weighed { at } if now < at + WEIGHING_INTERVAL => return,
+            Caller::Weighed { .. } => Default::default(),
+            Caller::Unnamed { unpriced, at_most } => (unpriced, at_most),
+        };
+        *caller = Caller::Weighed { at: now };
+        let weight = weigh().into();
+        let mut own = lock(&self.own.weight);
+        if own.is_none_or(|(heaviest, until)| heaviest <= weight || until <= now) {
+            *own = Some((weight, now + KNOWN_FOR));
         }
+        drop(own);
+        let cost_s = at_most.as_secs_f64().min(unpriced.as_secs_f64() * weight.price());
+        self.charge_address(now, Duration::from_secs_f64(cost_s).saturating_sub(unpriced));
     }
 
-    fn gives_way(&self, at: Instant) -> bool {
-        self.may_give_way && lock(&self.own.known_until).is_none_or(|until| until < at)
+    fn price(&self, now: Instant) -> f64 {
+        let weight = if self.light.is_some() { self.own.weight(now) } else { Some(Weight::WHOLE) };
+        match weight.unwrap_or_default().price() {
+            ..=1.0 => 1.0,
+            highest => scarcity::price(now).min(highest),
+        }
     }
 
     /// Waits until a call may start. A connection's calls have one place in its party's queue, so
@@ -140,8 +189,10 @@ impl Meter {
     async fn turn(&self) {
         // An address has one place in the strangers' queue, however many of its connections wait.
         let _first = self.own.turn().await;
-        if let Some(strangers) = self.strangers.as_ref().filter(|it| !it.wait().is_zero()) {
-            drop(strangers.turn().await);
+        for common in [self.light_share(Instant::now()), self.strangers.as_ref()] {
+            if let Some(common) = common.filter(|it| !it.wait().is_zero()) {
+                drop(common.turn().await);
+            }
         }
     }
 
@@ -173,23 +224,42 @@ impl Meter {
 
     fn step<T>(&self, work: Pin<&mut impl Future<Output = T>>, context: &mut Context) -> Poll<T> {
         let began = Instant::now();
-        let price = if self.gives_way(began) { scarcity::price(began) } else { 1.0 };
+        let price = self.price(began);
         // The price is on processor time, so that even the highest leaves a caller some of that.
         let had = (price > 1.0).then(scarcity::thread_time);
         let step = work.poll(context);
         let took = began.elapsed().min(LONGEST_STEP);
         let used = had.map(|had| scarcity::thread_time().saturating_sub(had).min(took));
-        self.own.charge(began, took.max(used.unwrap_or_default().mul_f64(price)));
+        let mut used = used.unwrap_or_default();
+        // A heavier key may be calling, so a handshake from a known address is priced when it ends.
+        if let Caller::Unnamed { unpriced, at_most } = &mut *lock(&self.caller)
+            && self.own.weight(began) > Some(Weight::NONE)
+        {
+            *at_most += used.mul_f64(price);
+            *unpriced += std::mem::take(&mut used);
+        }
+        self.charge_address(began, took.max(used.mul_f64(price)));
         self.strangers.iter().for_each(|share| share.charge(began, took));
         step
     }
 
     fn must_wait(&self) -> bool {
-        self.shares().any(|share| !share.wait().is_zero())
+        let mut shares = self.strangers.iter().chain(self.priced_shares(Instant::now()));
+        shares.any(|share| !share.wait().is_zero())
     }
 
-    fn shares(&self) -> impl Iterator<Item = &Arc<Share>> {
-        self.strangers.iter().chain([&self.own])
+    fn charge_address(&self, began: Instant, cost: Duration) {
+        self.priced_shares(began).for_each(|share| share.charge(began, cost));
+    }
+
+    fn priced_shares(&self, now: Instant) -> impl Iterator<Item = &Arc<Share>> {
+        self.light_share(now).into_iter().chain([&self.own])
+    }
+
+    /// An address that is not weighed yet is left out, since thousands of nodes may be calling a
+    /// verifier that has just started.
+    fn light_share(&self, now: Instant) -> Option<&Arc<Share>> {
+        self.light.as_ref().filter(|_| self.own.weight(now).is_some_and(|it| it < LIGHT))
     }
 }
 
@@ -197,9 +267,13 @@ impl Share {
     fn new(threads: f64) -> Self {
         Self {
             thread_seconds: Rate::with_burst(threads, BURST, Instant::now()),
-            known_until: <_>::default(),
+            weight: <_>::default(),
             queue: <_>::default(),
         }
+    }
+
+    fn weight(&self, now: Instant) -> Option<Weight> {
+        lock(&self.weight).filter(|&(_, until)| now < until).map(|(weight, _)| weight)
     }
 
     fn charge(&self, began: Instant, took: Duration) {
@@ -297,9 +371,7 @@ mod tests {
         assert!(charged <= took, "it was charged {charged:?} for {took:?}");
     }
 
-    /// See `journal/bug-stranger-on-busy-cores.md`.
     #[test]
-    #[should_panic(expected = "a party with a stake kept its share")]
     fn a_party_with_a_stake_gives_way_too_if_it_takes_all_that_it_can() {
         let staked = async {
             let meter = Meters::new(true).of(STRANGER, &Handle::current());
@@ -308,5 +380,45 @@ mod tests {
         };
         let (charged, took) = on_a_busy_core(staked);
         assert!(charged > took, "a party with a stake kept its share");
+    }
+
+    #[test]
+    fn the_payer_of_all_the_storage_keeps_its_share() {
+        let payer = async {
+            let meter = Meters::new(true).of(STRANGER, &Handle::current());
+            meter.recognise(|| Weight::WHOLE);
+            cost(meter, 20).await
+        };
+        let (charged, took) = on_a_busy_core(payer);
+        assert!(charged <= took, "it was charged {charged:?} for {took:?}");
+    }
+
+    #[test]
+    fn a_handshake_behind_a_light_key_is_priced_when_it_ends() {
+        let owed = on_a_busy_core(async {
+            let meters = Meters::new(true);
+            meters.of(STRANGER, &Handle::current()).recognise(|| true);
+            let handshake = meters.of(STRANGER, &Handle::current());
+            cost(handshake.clone(), 100).await;
+            let before = handshake.own.thread_seconds.paid_until();
+            handshake.recognise(|| false);
+            (handshake.own.thread_seconds.paid_until() - before).mul_f64(PARTY_SHARE)
+        });
+        assert!(owed >= 20 * Duration::from_millis(100), "it paid only {owed:?} more");
+    }
+
+    #[tokio::test]
+    async fn light_addresses_wait_for_each_other_and_no_heavy_or_new_one_does() {
+        let meters = Meters::new(true);
+        let meter = |host, weight: Option<Weight>| {
+            let meter = meters.of(Party::Address([10, 0, 0, host].into()), &Handle::current());
+            weight.inspect(|&weight| meter.recognise(|| weight));
+            meter
+        };
+        meter(0, Some(Weight::NONE)).charge_address(Instant::now(), Duration::from_secs(3600));
+        let weights = [Some(Weight::NONE), Some(Weight::LEAST), Some(Weight::part(1, 3000)), None];
+        let waits =
+            Vec::from_iter((1..).zip(weights).map(|(host, it)| meter(host, it).must_wait()));
+        assert_eq!(waits, [true, true, false, false]);
     }
 }

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use codec::Malformed;
+use fair::Weight;
 use futures::future::{BoxFuture, FutureExt};
 use protocol::{Call, PublicKey, TrafficClass};
 use tokio::runtime::Handle;
@@ -29,6 +30,7 @@ where
     type Answer = A;
 }
 
+type Scales = Box<dyn Fn(&PublicKey) -> Weight + Send + Sync>;
 type KeyTest = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 type Pacing = Box<dyn Fn(PublicKey, usize) -> Option<Principal> + Send + Sync>;
 type Started = Result<BoxFuture<'static, Vec<u8>>, Malformed>;
@@ -45,7 +47,7 @@ pub struct Router<S> {
 pub(crate) struct Routes {
     by_name: HashMap<&'static str, Route>,
     trusted: Option<KeyTest>,
-    known: Option<KeyTest>,
+    known: Option<Scales>,
     pacing: Option<Pacing>,
     pub(crate) cookies: Option<Arc<dyn CookieIssuer>>,
     proof_runtime: Option<Handle>,
@@ -110,9 +112,9 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
-    /// Names the keys that cost something to get, such as nodes' and paying gateways'. While the
-    /// machine is short of cores, addresses from which none of them calls get less time.
-    pub fn know(mut self, known: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) -> Self {
+    /// Weighs keys by what they have paid for. While the machine is short of cores, an address gets
+    /// time by the weight of the heaviest key that calls from it.
+    pub fn know(mut self, known: impl Fn(&PublicKey) -> Weight + Send + Sync + 'static) -> Self {
         self.routes.known = Some(Box::new(known));
         self
     }
@@ -172,8 +174,12 @@ impl Routes {
         self.known.is_some()
     }
 
-    pub(crate) fn knows(&self, key: &PublicKey) -> bool {
-        self.known.as_ref().is_some_and(|known| known(key))
+    pub(crate) fn weight_of(&self, key: &PublicKey) -> Weight {
+        match &self.known {
+            _ if self.trusts(key) => Weight::WHOLE,
+            Some(known) => known(key),
+            None => Weight::NONE,
+        }
     }
 
     pub(crate) fn share_for(

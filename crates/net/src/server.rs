@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use fair::Weight;
 use protocol::{PublicKey, SecretKey, TrafficClass};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
@@ -15,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Stranger};
+use crate::homes::Homes;
 use crate::meter::{Meters, Party};
 use crate::seats::Seats;
 use crate::session::{Service, Session};
@@ -56,6 +58,7 @@ pub fn serve<S>(
             routes: router.routes,
             budget: Budget::new(limits.caller_bytes, limits.stranger_bytes),
             connections: Budget::new(usize::MAX, limits.stranger_connection_bytes),
+            homes: Homes::default(),
             limits,
         }),
     };
@@ -98,9 +101,12 @@ impl Server {
             let _seat = self.handshakes.take(source, close);
             let meter = self.meters.of(Party::Address(source), &Handle::current());
             let handshake = meter.run(self.tls.accept(socket));
-            let (stream, (caller, lane)) = timeout(limits.handshake_timeout, handshake).await??;
-            meter.recognise(|| routes.trusts(&caller) || routes.knows(&caller));
-            (stream, (caller, lane))
+            let ended = timeout(limits.handshake_timeout, handshake).await;
+            meter.recognise(|| match &ended {
+                Ok(Ok((_, (caller, _)))) => self.service.weight_of(*caller, source),
+                _ => Weight::NONE,
+            });
+            ended??
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
+use fair::Weight;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Charge, Stranger};
+use crate::homes::Homes;
 use crate::inflow::Inflow;
 use crate::meter::Meter;
 use crate::progress::{Outgoing, Patience, Progress};
@@ -49,6 +51,17 @@ pub(crate) struct Service {
     pub(crate) budget: Arc<Budget>,
     /// For what connections hold apart from their calls, on all lanes together.
     pub(crate) connections: Arc<Budget>,
+    pub(crate) homes: Homes,
+}
+
+impl Service {
+    /// What a key counts for at this address.
+    pub(crate) fn weight_of(&self, key: PublicKey, source: IpAddr) -> Weight {
+        let weight = self.routes.weight_of(&key);
+        let counts =
+            weight > Weight::NONE && self.homes.admits(key, source, std::time::Instant::now());
+        if counts { weight } else { Weight::NONE }
+    }
 }
 
 pub(crate) struct Session {
@@ -63,7 +76,12 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    fn recognise(&self) {
+        self.meter.recognise(|| self.service.weight_of(self.caller, crate::source(self.from)));
+    }
+
     pub(crate) async fn run(self, pacer: Arc<Pacer>) -> io::Result<()> {
+        self.recognise();
         let streams = self.service.limits.streams;
         let mut room = self
             .service
@@ -146,7 +164,7 @@ impl Session {
         cookie: Option<(&dyn CookieIssuer, Vec<u8>)>,
         call: &mut Charge,
     ) -> Result<Vec<u8>, Refusal> {
-        self.meter.recognise(|| self.service.routes.knows(&self.caller));
+        self.recognise();
         let route = self.service.routes.find(request.uri().path(), self.lane);
         let route = route.ok_or(Refusal::UnknownCall)?;
         if !(route.allows)(&self.caller) {

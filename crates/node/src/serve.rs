@@ -19,13 +19,20 @@ use protocol::calls::witness::RecallMark;
 use crate::{GetVitals, Node};
 
 impl Node {
+    /// An owner's part of our lanes, or a node's part of all the nodes.
+    fn weight_of(&self, key: &protocol::PublicKey) -> fair::Weight {
+        let directory = &self.discovery.directory;
+        let nodes = directory.listing().nodes.len() as u64;
+        fair::Weight::part(directory.contains(key).into(), nodes).max(self.tails.weight_of(key))
+    }
+
     /// Everything that a node answers, and to whom.
     pub fn router(self: &Arc<Self>) -> Router<Arc<Self>> {
         let verifiers = |node: &Arc<Self>, caller: &_| node.is_verifier(caller);
         let (node, host) = (self.clone(), self.clone());
         Router::new(self.clone())
             .trust(move |key| node.is_verifier(key))
-            .know(move |key| host.discovery.directory.contains(key) || host.tails.has_owner(key))
+            .know(move |key| host.weight_of(key))
             .route_if::<Challenge>(verifiers, Self::prove)
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))

@@ -27,6 +27,7 @@ mod shared;
 pub mod state;
 mod upgrade;
 mod votes;
+pub mod weights;
 mod witnesses;
 mod workers;
 

@@ -63,6 +63,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         pulses,
         shelf: Arc::default(),
         parcels: <_>::default(),
+        weights: <_>::default(),
         workers: Workers::start()?,
         metrics: Metrics::new(&mut registry),
     });

@@ -16,6 +16,7 @@ use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
 use crate::state::{Shelf, Watermark};
+use crate::weights::Weights;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
 
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub(crate) pulses: mpsc::Sender<(PublicKey, Pulse)>,
     pub(crate) shelf: Arc<Shelf>,
     pub(crate) parcels: Parcels,
+    pub(crate) weights: watch::Sender<Weights>,
     pub(crate) workers: Workers,
     pub(crate) metrics: Metrics,
 }

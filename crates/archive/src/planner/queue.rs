@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use fair::FairOrder;
 use proof::{CHUNK_BYTES, PAGE_BYTES};
 
 use super::messages::{Content, Slice, Upload, UploadId};
@@ -16,15 +17,14 @@ pub(super) const MIN_CUT_BYTES: usize = 2 * PAGE_BYTES;
 #[derive(Default)]
 pub(super) struct Queue {
     lines: BTreeMap<String, Line>,
-    /// Where a tenant that has been idle joins, so that it cannot save up turns.
-    served_bytes: u64,
+    order: FairOrder<String>,
 }
 
 /// One tenant's uploads. It is never empty.
+#[derive(Default)]
 struct Line {
     uploads: VecDeque<Waiting>,
     waiting_bytes: usize,
-    served_bytes: u64,
 }
 
 struct Waiting {
@@ -53,11 +53,8 @@ impl Queue {
     pub(super) fn push(&mut self, id: UploadId, upload: Upload, now: Duration) {
         let (Content::Piece(size_bytes) | Content::Record(size_bytes)) = upload.content;
         let is_piece = matches!(upload.content, Content::Piece(_));
-        let line = self.lines.entry(upload.tenant).or_insert_with(|| Line {
-            uploads: VecDeque::new(),
-            waiting_bytes: 0,
-            served_bytes: self.served_bytes,
-        });
+        self.order.join(upload.tenant.clone());
+        let line = self.lines.entry(upload.tenant).or_default();
         line.waiting_bytes += size_bytes;
         line.uploads.push_back(Waiting {
             id,
@@ -97,14 +94,16 @@ impl Queue {
             && let Some(tenant) = self.next(among, room_bytes - load.used_bytes)
         {
             let line = self.lines.get_mut(tenant).expect("it was just found");
-            self.served_bytes = self.served_bytes.max(line.served_bytes);
+            let used_before = load.used_bytes;
             line.take_into(&mut load, room_bytes);
             // A record goes with the piece before it, so that a file waits for only one batch.
             let room_left = room_bytes - load.used_bytes;
             if line.uploads.front().is_some_and(|it| !it.is_piece && it.size_bytes <= room_left) {
                 line.take_into(&mut load, room_bytes);
             }
+            self.order.serve(tenant, (load.used_bytes - used_before) as u64);
             if line.uploads.is_empty() {
+                self.order.leave(tenant);
                 self.lines.remove(tenant);
             }
         }
@@ -125,20 +124,21 @@ impl Queue {
             });
         }
         self.lines.retain(|_, line| !line.uploads.is_empty());
+        self.order.retain(|tenant| self.lines.contains_key(tenant));
         shed
     }
 
     /// Removes everything.
     pub(super) fn drain(&mut self) -> impl Iterator<Item = UploadId> + use<> {
-        let lines = std::mem::take(&mut self.lines).into_values();
+        let lines = std::mem::take(self).lines.into_values();
         lines.flat_map(|line| line.uploads).map(|upload| upload.id)
     }
 
     fn next<'a>(&self, among: &'a Tenants, room_bytes: usize) -> Option<&'a String> {
         let lines = among.iter().filter_map(|tenant| Some((tenant, self.lines.get(tenant)?)));
         let fitting = lines.filter(|(_, line)| line.uploads[0].least_bytes() <= room_bytes);
-        let turn = |line: &Line| (line.served_bytes, line.uploads[0].id);
-        fitting.min_by_key(|(_, line)| turn(line)).map(|(tenant, _)| tenant)
+        let turn = |tenant, line: &Line| (self.order.place(tenant), line.uploads[0].id);
+        fitting.min_by_key(|&(tenant, line)| turn(tenant, line)).map(|(tenant, _)| tenant)
     }
 }
 
@@ -164,7 +164,6 @@ impl Line {
             self.uploads.pop_front();
         }
         self.waiting_bytes -= size_bytes;
-        self.served_bytes += used_bytes as u64;
     }
 }
 

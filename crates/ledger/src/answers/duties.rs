@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proof::{Commitment, Dice, Pick, Seed, Tie, challenge};
 use protocol::calls::node::{Challenge, MaskedTarget, Target};
-use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
+use protocol::{NodeId, Peer, PublicKey, ReplicaId, RoundId, Scope};
 
 use crate::rules::Draw;
 use crate::state::{BatchKey, Debut, Place, Purpose, Sector};
@@ -166,6 +166,20 @@ impl Ledger {
     /// How many replaced replicas would have to be decoded if their nodes all came back with them.
     pub fn suspended_replicas(&self) -> u64 {
         self.tables.suspensions.len()
+    }
+
+    /// How many segments each owner pays for. It reads every sector.
+    pub fn segments_by_owner(&self) -> BTreeMap<PublicKey, u64> {
+        let mut segments = BTreeMap::new();
+        for (_, sector) in self.tables.sectors.iter() {
+            *segments.entry(sector.owner).or_default() += u64::from(sector.segments);
+        }
+        segments
+    }
+
+    /// The keys of the registered nodes.
+    pub fn node_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.tables.nodes.iter().map(|(_, node)| node.key)
     }
 
     /// An inspection, while it is undecided.

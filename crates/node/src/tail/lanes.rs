@@ -230,9 +230,11 @@ impl TailKeeper {
         unused.take(count).for_each(|lane| lane.end(NodeError::NoPad));
     }
 
-    /// Whether this key owns one of the node's lanes.
-    pub(crate) fn has_owner(&self, key: &PublicKey) -> bool {
-        self.lanes.borrow().values().any(|lane| lane.terms.owner == *key)
+    /// This key's part of the node's lanes.
+    pub(crate) fn weight_of(&self, key: &PublicKey) -> fair::Weight {
+        let lanes = self.lanes.borrow();
+        let own = lanes.values().filter(|lane| lane.terms.owner == *key).count();
+        fair::Weight::part(own as u64, lanes.len() as u64)
     }
 }
 

@@ -145,7 +145,11 @@ impl Examiner<'_> {
         let bytes = exact.await.ok_or(Undelivered::Uncommitted)?;
         if let Some(requester) = requester {
             let address = (requester.key, Collect { sector: replica.sector, segment });
-            self.shared.parcels.leave(address, Parcel { bytes, roots });
+            self.shared.parcels.leave(
+                address,
+                Parcel { bytes, roots },
+                &self.shared.weights.borrow(),
+            );
         }
         Ok(())
     }

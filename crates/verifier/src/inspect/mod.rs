@@ -79,6 +79,7 @@ async fn run_term(inspector: &Arc<Inspector>, mut term: Term) {
     let (mut examinations, mut running) = (JoinSet::new(), BTreeMap::<u64, Examination>::new());
     loop {
         let health = shared.health.borrow().clone();
+        schedule.set_weights(shared.weights.borrow().clone());
         schedule.set_decoders(decoders.count_up());
         shared.metrics.decoders_up.set(decoders.count_up() as i64);
         let awaiting = running.iter().filter(|(_, it)| Arc::strong_count(&it.open_calls) > 1);

@@ -11,6 +11,7 @@ const SEGMENTS_PER_HEAD_START: usize = 3;
 const LEAST_SLOW: Duration = Duration::from_secs(2);
 
 pub(super) struct Policy {
+    scope: Scope,
     /// Inspections that open together start at points spread over this long.
     spread: Duration,
     head_start: Duration,
@@ -42,9 +43,9 @@ impl Policy {
         let patience = patience.max(2 * time_to_notice_isolation(profile));
         // A commit stops the seal's clock, so only this bounds how long a segment stays masked.
         let longest_wait = (scope == Scope::Seal).then_some(2 * patience);
-        let holds_up_uploads = matches!(scope, Scope::Seal | Scope::Pad);
-        let slow_after = holds_up_uploads.then(|| profile.deadline().max(LEAST_SLOW));
-        Self { spread, head_start, patience, longest_wait, slow_after, at_once, per_node }
+        let holds_up_labs = matches!(scope, Scope::Seal | Scope::Pad | Scope::Demand);
+        let slow_after = holds_up_labs.then(|| profile.deadline().max(LEAST_SLOW));
+        Self { scope, spread, head_start, patience, longest_wait, slow_after, at_once, per_node }
     }
 
     /// Whether a node has kept us waiting for too long. A check that began after its deadline has
@@ -55,7 +56,9 @@ impl Policy {
     }
 
     pub(super) fn is_slow(&self, waited: Duration, segments: usize) -> bool {
-        self.slow_after.is_some_and(|limit| waited > limit * parts(segments))
+        // Only a seal's check can be of many segments.
+        let parts = if self.scope == Scope::Seal { parts(segments) } else { 1 };
+        self.slow_after.is_some_and(|limit| waited > limit * parts)
     }
 
     /// How long the chosen verifiers have before the others step in, and double the work.

@@ -8,6 +8,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use fair::{FairOrder, Weight};
 use protocol::{Committee, Finding, NodeId, Profile, PublicKey, ReplicaId, Scope, Vote};
 
 use super::docket::{BacklogScan, Docket, Duty};
@@ -15,6 +16,7 @@ use super::pace::BacklogPace;
 use super::policy::Policy;
 use crate::resubmit::RESUBMIT_AFTER;
 use crate::rounds::Health;
+use crate::weights::Weights;
 
 /// How often inspections are looked at.
 pub(super) const SWEEP_PAUSE: Duration = Duration::from_millis(100);
@@ -63,8 +65,9 @@ pub struct Schedule {
     awaiting: BTreeSet<u64>,
     /// The nodes that have lately been slow, and until when that is remembered.
     slow: BTreeMap<(Scope, NodeId), Instant>,
-    /// When we last began a demand for each requester that has one open.
-    served_at: BTreeMap<PublicKey, Instant>,
+    /// Those that have a demand open.
+    requesters: FairOrder<PublicKey>,
+    weights: Weights,
     swept_at: Instant,
     troubled: bool,
 }
@@ -103,7 +106,8 @@ impl Schedule {
             decoders: 0,
             awaiting: BTreeSet::new(),
             slow: BTreeMap::new(),
-            served_at: BTreeMap::new(),
+            requesters: FairOrder::default(),
+            weights: Weights::default(),
             swept_at: now,
             troubled: false,
         }
@@ -117,6 +121,11 @@ impl Schedule {
     /// Says how many decoders answer. Each makes room for as many seals and repairs as we check.
     pub fn set_decoders(&mut self, decoders: usize) {
         self.decoders = decoders;
+    }
+
+    /// Says what part of the turns at demands each requester gets.
+    pub fn set_weights(&mut self, weights: Weights) {
+        self.weights = weights;
     }
 
     /// Says which examinations are waiting for a reply from their node.
@@ -307,7 +316,7 @@ impl Schedule {
     /// waiting, we break off theirs beyond half of it, newest first. A seal's check is left alone,
     /// since it would lose several segments' work and has a limit on its wait.
     fn make_room(&mut self, now: Instant, scope: Scope) {
-        if scope != Scope::Pad || self.slow.is_empty() {
+        if !matches!(scope, Scope::Pad | Scope::Demand) || self.slow.is_empty() {
             return;
         }
         let at_once = Policy::of(scope, &self.profile).at_once;
@@ -331,6 +340,7 @@ impl Schedule {
         if scope == Scope::Backlog && now < self.pace.free_at {
             return;
         }
+        let all_requesters = (scope == Scope::Demand).then(|| self.line_up_requesters());
         let mut policy = Policy::of(scope, &self.profile);
         let mut running: Vec<&Case> = self.cases_of(scope).filter(|case| case.running).collect();
         let already = running.len();
@@ -345,8 +355,10 @@ impl Schedule {
         });
         let mut ready = Vec::from_iter(ready);
         if scope == Scope::Demand {
-            // Requesters take turns, so that one with many demands does not hold up the others.
-            ready.sort_by_key(|case| case.duty.requester.and_then(|key| self.served_at.get(&key)));
+            // Requesters get turns by their weights, so neither many demands nor many keys buy more.
+            let turn =
+                |key| Some(self.requesters.place(&key)? + u128::from(self.weights.of(&key).cost()));
+            ready.sort_by_cached_key(|case| case.duty.requester.and_then(turn));
         }
         if scope == Scope::Pad {
             ready = in_turns_by_node(&running, ready);
@@ -382,14 +394,21 @@ impl Schedule {
             duties.map(|it| Duty { segments: it.left.clone(), ..it.duty }).collect();
         for duty in duties {
             self.cases.entry(duty.serial).and_modify(|case| case.running = true);
-            self.served_at.extend(duty.requester.map(|key| (key, now)));
+            if let Some((key, all)) = duty.requester.zip(all_requesters) {
+                self.requesters.advance(all.cost());
+                self.requesters.serve(&key, self.weights.of(&key).cost());
+            }
             tasks.push(Task::Examine(duty));
         }
-        if scope == Scope::Demand {
-            let waiting: BTreeSet<_> =
-                self.cases_of(scope).filter_map(|it| it.duty.requester).collect();
-            self.served_at.retain(|key, _| waiting.contains(key));
-        }
+    }
+
+    /// Gives each requester that has a demand open a place, and returns their weight together.
+    fn line_up_requesters(&mut self) -> Weight {
+        let waiting: BTreeSet<_> =
+            self.cases_of(Scope::Demand).filter_map(|it| it.duty.requester).collect();
+        self.requesters.retain(|key| waiting.contains(key));
+        waiting.iter().for_each(|&key| self.requesters.join(key));
+        waiting.iter().map(|key| self.weights.of(key)).sum()
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use consensus::Class;
 use daemon::{Jobs, lock};
+use fair::Weight;
 use ledger::{Answers, Ledger};
 use net::Router;
 use proof::PAGE_BYTES;
@@ -73,6 +74,7 @@ pub(crate) struct Desk {
 pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
     let watchlist = Arc::<Watchlist>::default();
     jobs.spawn("watchlist", watch(shared.clone(), watchlist.clone()));
+    jobs.spawn("weights", crate::weights::keep_counting(shared.clone()));
     let prompt_calls = Semaphore::new(MAX_PROMPT_CALLS);
     let desk = Desk {
         shared: shared.clone(),
@@ -88,7 +90,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .pace(uplink::shares(desk.clone()))
         .cookies(desk.clone())
         .trust(move |key| shared.is_verifier(key))
-        .know(move |key| desk.vouches_for(*key))
+        .know(move |key| desk.weight_of(*key))
         .route(submit)
         .route(certify)
         .route(lanes::commit)
@@ -344,8 +346,14 @@ impl Desk {
             || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger))
     }
 
-    /// Whether this caller's address keeps its share of a busy machine. The answer holds for minutes,
-    /// so it is no guess: until there is a ledger to ask, the nodes are those that we remember.
+    /// What this caller's address counts for on a busy machine.
+    fn weight_of(&self, caller: PublicKey) -> Weight {
+        let counted = self.shared.weights.borrow().of(&caller);
+        counted.max(self.vouches_for(caller).into())
+    }
+
+    /// Whether this caller has any stake. The answer holds for minutes, so it is no guess:
+    /// until there is a ledger to ask, the nodes are those that we remember.
     fn vouches_for(&self, caller: PublicKey) -> bool {
         self.is_known(caller)
             || (self.shared.head().is_none() && self.shared.directory.contains(&caller))

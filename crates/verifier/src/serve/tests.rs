@@ -34,6 +34,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         pulses: tokio::sync::mpsc::channel(1).0,
         shelf: Arc::default(),
         parcels: <_>::default(),
+        weights: <_>::default(),
         workers: Workers::start().unwrap(),
         metrics: Metrics::new(&mut <_>::default()),
     };
