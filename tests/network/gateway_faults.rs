@@ -226,6 +226,29 @@ async fn bodies_on_the_disk_wait_for_a_full_queue() {
 }
 
 #[tokio::test]
+async fn put_and_status_say_what_an_upload_waits_for() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    // The upload must wait, and not be refused, however slowly this runs.
+    let mut setup = Setup { nodes: 3, ..Setup::default() };
+    setup.profile.append_ticks = u32::MAX;
+    let rig = setup.start().await;
+    rig.save("first", &random_bytes(1000)).await;
+    let says_so =
+        |text: &str| text.contains("uploads are waiting for") && text.contains("storage nodes");
+    assert!(!rig.cli(["status"]).await.ok().contains("waiting for"));
+
+    fs::write(rig.path("file"), "reads").unwrap();
+    rig.nodes().iter().for_each(Process::pause);
+    let mut put = rig.command(rig::binary());
+    put.arg("put").arg(rig.path("file")).arg(format!("s3://{BUCKET}/file"));
+    let mut put = put.stderr(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(put.stderr.take().unwrap()).lines();
+    while !says_so(&lines.next_line().await.unwrap().expect("`put` gave no reason")) {}
+    wait_for("the reason", async || says_so(&rig.cli(["status"]).await.stdout)).await;
+}
+
+#[tokio::test]
 async fn a_full_queue_refuses_uploads_and_charges_only_for_the_others() {
     let rig = rig_with_a_small_queue().await;
     let s3 = rig.s3();

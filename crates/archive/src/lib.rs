@@ -39,6 +39,7 @@ pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
 pub use self::duplicates::Duplicate;
 use self::metrics::Metrics;
+pub use self::planner::Holdup;
 pub use self::recover::{Floors, OpenSectors, RecoverError, Recovery};
 use self::sealed::SealWaits;
 pub use self::survey::Found;
@@ -146,6 +147,11 @@ impl Archive {
     /// How the network is keeping up.
     pub fn throughput(&self) -> Throughput {
         self.0.metrics.throughput()
+    }
+
+    /// What uploads are waiting for, if any has waited for long.
+    pub fn holdup(&self) -> Option<Holdup> {
+        self.0.driver.holdup()
     }
 
     /// Whether an upload would succeed now.

@@ -51,12 +51,23 @@ pub(crate) struct End {
 impl Archive {
     /// Starts on so many bytes, or says at once why they could not be saved.
     pub fn writer(&self, tenant: &str, size_bytes: u64) -> Result<Writer, SaveError> {
-        self.0.driver.refusal(self.is_large(size_bytes)).map_or(Ok(()), Err)?;
+        self.writer_that_waits(false, tenant, size_bytes)
+    }
+
+    /// The same. If it `is_patient`, even a small file waits while the nodes have no pads.
+    pub fn writer_that_waits(
+        &self,
+        is_patient: bool,
+        tenant: &str,
+        size_bytes: u64,
+    ) -> Result<Writer, SaveError> {
+        let is_patient = is_patient || self.is_large(size_bytes);
+        self.0.driver.refusal(is_patient).map_or(Ok(()), Err)?;
         if size_bytes >= self.segment_bytes() as u64 {
             return Ok(self.bulk_writer(tenant, size_bytes));
         }
         let memory = self.0.shared_budget.take(tenant, size_bytes as usize)?;
-        Ok(Writer::new(self, tenant, size_bytes, Some(memory)))
+        Ok(Writer { is_patient, ..Writer::new(self, tenant, size_bytes, Some(memory)) })
     }
 
     /// Like [`Archive::writer`], for bytes that are on the disk: it waits for memory.

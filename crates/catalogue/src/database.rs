@@ -1,5 +1,5 @@
 //! Either database behind two calls: `read` on a pool of connections that never wait for a writer,
-//! and `write` on one thread.
+//! and `write` on one thread. Tenants take turns at both.
 //!
 //! A call whose connection breaks is made again on a new one, but only once that is
 //! [known](super::continuity) to lead to the same database, and not to a backup in its place.
@@ -11,11 +11,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use daemon::lock;
+use fair::TenantTurns;
 use futures::FutureExt;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::continuity::{Landmark, RECONNECT_PAUSE};
@@ -49,9 +50,9 @@ pub(crate) struct Database {
     site: Site,
     shared: Arc<Shared>,
     idle_readers: Arc<Mutex<Vec<Reader>>>,
-    turns_to_read: Arc<Semaphore>,
+    turns_to_read: TenantTurns,
     writes: mpsc::Sender<Job>,
-    turns_to_write: Semaphore,
+    turns_to_write: TenantTurns,
     broken: CancellationToken,
     seconds: Family<Labels, Histogram, fn() -> Histogram>,
 }
@@ -98,9 +99,9 @@ impl Database {
             site,
             shared,
             idle_readers: Arc::new(Mutex::new(readers)),
-            turns_to_read: Arc::new(Semaphore::new(READERS)),
+            turns_to_read: TenantTurns::new(READERS),
             writes,
-            turns_to_write: Semaphore::new(WRITES_PER_COMMIT),
+            turns_to_write: TenantTurns::new(WRITES_PER_COMMIT),
             broken,
             seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(5e-5, 2., 18))
@@ -127,7 +128,7 @@ impl Database {
         &self,
         mut query: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (began, mut turn) = (Instant::now(), self.turns_to_read.clone().acquire_owned().await);
+        let (began, mut turn) = (Instant::now(), self.turns_to_read.turn().await);
         let deadline = began + OUTAGE_PATIENCE;
         loop {
             let reader = match self.idle_reader() {
@@ -205,7 +206,7 @@ impl Database {
     }
 
     async fn in_turn<T>(&self, job: (Job, oneshot::Receiver<Result<T>>)) -> Result<T> {
-        let (began, _turn) = (Instant::now(), self.turns_to_write.acquire().await);
+        let (began, _turn) = (Instant::now(), self.turns_to_write.turn().await);
         let outcome = self.submit(job).await;
         self.observe("write", began);
         outcome

@@ -15,6 +15,7 @@ mod queue;
 mod quota;
 mod rate;
 mod shares;
+mod tenant;
 mod turns;
 mod weight;
 
@@ -22,5 +23,6 @@ pub use order::FairOrder;
 pub use quota::{Permit, Quota, is_fair};
 pub use rate::Rate;
 pub use shares::Shares;
+pub use tenant::{Tenant, TenantTurns};
 pub use turns::{QueueFull, Turn, Turns};
 pub use weight::Weight;

@@ -19,14 +19,17 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         Self { places, len: 0, lines: HashMap::new(), turns: VecDeque::new() }
     }
 
+    pub(crate) fn has_room_for(&self, caller: &K) -> bool {
+        self.len + self.lines.get(caller).map_or(0, VecDeque::len) < self.places
+    }
+
     /// Adds an item if the caller has a place left, and says whether it did.
     #[must_use]
     pub(crate) fn push(&mut self, caller: K, item: T) -> bool {
-        let own = self.lines.get(&caller).map_or(0, VecDeque::len);
-        if self.len + own >= self.places {
+        if !self.has_room_for(&caller) {
             return false;
         }
-        if own == 0 {
+        if !self.lines.contains_key(&caller) {
             self.turns.push_back(caller);
         }
         self.lines.entry(caller).or_default().push_back(item);

@@ -48,7 +48,9 @@ impl<K: Copy + Eq + Hash> Turns<K> {
                 state.idle -= 1;
                 return Ok(Turn(self.0.clone()));
             }
-            state.queue.retain(|waiter| !waiter.is_closed());
+            if !state.queue.has_room_for(&caller) {
+                state.queue.retain(|waiter| !waiter.is_closed());
+            }
             if !state.queue.push(caller, give) {
                 return Err(QueueFull);
             }

@@ -22,6 +22,7 @@ use tokio::time::{Sleep, sleep};
 
 use super::intake::{Received, take_in};
 use super::pace::{Direction, Pace};
+use super::rations::Ration;
 use super::request::{Sent, parameters};
 use super::visit::Caller;
 use super::{Api, errors, headers, xml};
@@ -272,24 +273,46 @@ impl Api {
         expected: &Expected,
         staging: Staging,
     ) -> S3Result<Received> {
-        let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();
         let caller = Caller::of(&request.extensions)?;
         let _enrolment =
             staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
-        let _ration = match Sent::of(&request.extensions)?.trailers {
+        let (body, _ration) = self.open_body(request, body, expected).await?;
+        let Expected { size_bytes, digests } = expected;
+        let received = take_in(body, *size_bytes, digests.algorithm, staging).await?;
+        digests.check(request, received.md5, received.checksum.as_ref())?;
+        Ok(received)
+    }
+
+    /// Reads a request's body to its end, and keeps none of it.
+    pub(crate) async fn discard<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        body: Option<StreamingBlob>,
+        expected: &Expected,
+    ) -> S3Result {
+        let (mut body, _ration) = self.open_body(request, body, expected).await?;
+        while body.try_next().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn open_body<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        body: Option<StreamingBlob>,
+        expected: &Expected,
+    ) -> S3Result<(impl futures::Stream<Item = S3Result<Bytes>> + Unpin + use<T>, Option<Ration>)>
+    {
+        let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();
+        let caller = Caller::of(&request.extensions)?;
+        let ration = match Sent::of(&request.extensions)?.trailers {
             Some(_) => {
                 let most_bytes = progress.declared_bytes.get_or_init(|| expected.size_bytes);
                 Some(self.rations.take(caller, most_bytes + FRAMING_BYTES).await)
             }
             None => None,
         };
-        let body = body.unwrap_or_else(|| s3s::Body::empty().into());
-        let body =
-            body.map_err(broken).inspect_ok(|_| progress.unread_bytes.store(0, Ordering::Relaxed));
-        let Expected { size_bytes, digests } = expected;
-        let received = take_in(body, *size_bytes, digests.algorithm, staging).await?;
-        digests.check(request, received.md5, received.checksum.as_ref())?;
-        Ok(received)
+        let body = body.unwrap_or_else(|| s3s::Body::empty().into()).map_err(broken);
+        Ok((body.inspect_ok(move |_| progress.unread_bytes.store(0, Ordering::Relaxed)), ration))
     }
 }
 

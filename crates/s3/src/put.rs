@@ -1,9 +1,10 @@
 //! PutObject.
 
+use hyper::header::EXPECT;
 use metadata::checksum::Algorithm;
 use metadata::names::Name;
 use metadata::{File, Kind};
-use objects::{Content, PendingWrite, Write};
+use objects::{Content, Failure, PendingWrite, Write};
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Result, s3_error};
 
@@ -52,7 +53,14 @@ impl Api {
         }
 
         let stage = || self.store.writes.stage(&name, expected.size_bytes, &caller.authority);
-        let staging = self.stage_despite_slow_uploads(stage).await?;
+        let staging = match self.stage_despite_slow_uploads(stage).await {
+            Err(Failure::Overloaded) if !request.headers.contains_key(EXPECT) => {
+                // A client that is still sending would see only that its connection was closed.
+                self.discard(&request, body, &expected).await?;
+                return Err(Failure::Overloaded.into());
+            }
+            staging => staging?,
+        };
         let Received { body, md5, checksum } =
             self.receive(&request, body, &expected, staging).await?;
         let (size_bytes, etag) = (body.size_bytes, hex::encode(md5));

@@ -5,13 +5,11 @@
 //! All tenants draw on one pool. If a few of them empty it, each of the others can still have one
 //! transfer of any size, from a reserve. If that is empty too, slow clients lose their part of it.
 
-use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use daemon::lock;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use fair::Shares;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use super::body::MAX_UNREAD_BYTES;
@@ -25,9 +23,14 @@ const MIN_TRANSFER_BYTES: u64 = 256 << 10;
 /// How often a transfer that waits for the reserve looks for a slow client to evict.
 const EVICTION_PAUSE: Duration = Duration::from_millis(500);
 
-#[derive(Default)]
 pub(crate) struct Rations {
-    shares: Mutex<HashMap<Holder, Arc<Semaphore>>>,
+    limited_key: Shares<String>,
+    limited_keys_of: Shares<String>,
+    tenant: Shares<String>,
+    pool: Shares<()>,
+    reserve: Shares<()>,
+    /// By tenant, and by whether the key has limits.
+    part_of_reserve: Shares<(String, bool)>,
     in_reserve: Holders,
     /// Only the first in line for the reserve evicts, so no more are evicted than need be.
     first_in_line: tokio::sync::Mutex<()>,
@@ -39,32 +42,34 @@ pub(crate) struct Ration {
     _enrolment: Option<Enrolment>,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-enum Holder {
-    LimitedKey(String),
-    LimitedKeysOf(String),
-    Tenant(String),
-    Pool,
-    Reserve,
-    InReserve { tenant: String, is_limited: bool },
+impl Default for Rations {
+    fn default() -> Self {
+        Self {
+            limited_key: Shares::new(RATION_BYTES / 4),
+            limited_keys_of: Shares::new(RATION_BYTES / 4 * 3),
+            tenant: Shares::new(RATION_BYTES),
+            pool: Shares::new(POOL_BYTES),
+            reserve: Shares::new(RESERVE_BYTES),
+            part_of_reserve: Shares::new(MAX_UNREAD_BYTES as usize),
+            in_reserve: Holders::default(),
+            first_in_line: <_>::default(),
+        }
+    }
 }
 
 impl Rations {
     /// Waits for the most memory that a transfer of this size can hold at once.
     pub(crate) async fn take(&self, caller: &Caller, size_bytes: u64) -> Ration {
-        let mut shares = Vec::new();
-        if let Some(key_id) = caller.key_id.as_ref().filter(|_| !caller.scope.is_unlimited()) {
-            shares.push((Holder::LimitedKey(key_id.clone()), RATION_BYTES / 4));
-            shares.push((Holder::LimitedKeysOf(caller.tenant.clone()), RATION_BYTES / 4 * 3));
-        }
-        shares.push((Holder::Tenant(caller.tenant.clone()), RATION_BYTES));
         let bytes = size_bytes.clamp(MIN_TRANSFER_BYTES, MAX_UNREAD_BYTES) as u32;
-        let own = self.take_from(shares, bytes).await;
+        let mut own = Vec::new();
+        if let Some(key_id) = caller.key_id.as_ref().filter(|_| !caller.scope.is_unlimited()) {
+            own.push(self.limited_key.take(key_id.clone(), bytes).await);
+            own.push(self.limited_keys_of.take(caller.tenant.clone(), bytes).await);
+        }
+        own.push(self.tenant.take(caller.tenant.clone(), bytes).await);
         let mut ration = tokio::select! {
             biased;
-            permits = self.take_from(vec![(Holder::Pool, POOL_BYTES)], bytes) => {
-                Ration { permits, _enrolment: None }
-            }
+            permit = self.pool.take((), bytes) => Ration { permits: vec![permit], _enrolment: None },
             spare = self.take_from_reserve(caller, bytes) => spare,
         };
         ration.permits.extend(own);
@@ -72,17 +77,16 @@ impl Rations {
     }
 
     async fn take_from_reserve(&self, caller: &Caller, bytes: u32) -> Ration {
-        let (tenant, is_limited) = (caller.tenant.clone(), !caller.scope.is_unlimited());
-        let share = (Holder::InReserve { tenant, is_limited }, MAX_UNREAD_BYTES as usize);
-        let mut permits = self.take_from(vec![share], bytes).await;
+        let holder = (caller.tenant.clone(), !caller.scope.is_unlimited());
+        let mut permits = vec![self.part_of_reserve.take(holder, bytes).await];
         let _turn = self.first_in_line.lock().await;
-        let mut taken = pin!(self.take_from(vec![(Holder::Reserve, RESERVE_BYTES)], bytes));
+        let mut taken = pin!(self.reserve.take((), bytes));
         let make_room = async || {
             if !self.in_reserve.evict_slowest(0).await {
                 sleep(EVICTION_PAUSE).await;
             }
         };
-        permits.extend(loop {
+        permits.push(loop {
             tokio::select! {
                 biased;
                 reserve = &mut taken => break reserve,
@@ -91,24 +95,12 @@ impl Rations {
         });
         Ration { permits, _enrolment: Some(self.in_reserve.enrol(&caller.pace, bytes.into())) }
     }
-
-    async fn take_from(
-        &self,
-        shares: Vec<(Holder, usize)>,
-        bytes: u32,
-    ) -> Vec<OwnedSemaphorePermit> {
-        let mut ration = Vec::new();
-        for (holder, share_bytes) in shares {
-            let fresh = || Arc::new(Semaphore::new(share_bytes));
-            let share = lock(&self.shares).entry(holder).or_insert_with(fresh).clone();
-            ration.push(share.acquire_many_owned(bytes).await.expect("a ration is never closed"));
-        }
-        ration
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use tenants::{Access, Scope};
 

@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
 use hyper::http::uri::Scheme;
@@ -45,8 +46,9 @@ use super::{Api, errors, guard};
 use crate::access_log::AccessLog;
 use crate::lab_page;
 
-/// No bucket can have this name.
+/// No bucket can have these names.
 const READY_PATH: &str = "/_ready";
+const WAITING_PATH: &str = "/_waiting";
 const CORS_REQUEST_HEADERS: &str =
     "Origin, Access-Control-Request-Method, Access-Control-Request-Headers";
 const MAX_CONNECTIONS: u64 = 32_768;
@@ -212,7 +214,8 @@ impl Server {
             to_log.log_answer(&server.access_log, response.status(), response.headers()).await;
             asked.explain(response)
         };
-        let mut response = early.answer(Box::pin(routed)).await;
+        let mut response =
+            early.answer(Box::pin(fair::Tenant::default().scope(routed.boxed()))).await;
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() || skips_continue {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
@@ -252,6 +255,12 @@ impl Server {
     async fn route(&self, mut request: Request<Body>) -> S3Result<HttpResponse> {
         if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
             return Ok(lab_page::frame());
+        }
+        // This needs no lease, since the verifiers may be what uploads are waiting for.
+        if request.method() == Method::GET && request.uri().path() == WAITING_PATH {
+            let holdup = self.open.get().and_then(|(api, _)| api.store.writes.holdup());
+            let answer = serde_json::json!({ "uploads_wait_for": holdup.map(|it| it.to_string()) });
+            return Ok(with_status(StatusCode::OK, &format!("{answer}\n")));
         }
         let asks_if_ready = request.uri().path() == READY_PATH;
         let is_for_writing = asks_if_ready || !request.method().is_safe();

@@ -53,11 +53,13 @@ pub struct Tenant {
 
 impl Tenant {
     /// Makes the tenant, and saves one file for it to read.
-    pub async fn add(rig: &Rig, name: &str) -> Result<Self> {
-        let (_, s3) = rig.add_tenant(name, Credits::MAX_SUPPLY);
-        let files = Files::new(s3.bypassing_cache()).await?;
-        anyhow::ensure!(files.upload(1000).await == Outcome::Right, "the first upload failed");
-        Ok(Self { name: name.into(), s3, files })
+    pub fn add(rig: &Rig, name: &str) -> impl Future<Output = Result<Self>> + use<> {
+        let ((_, s3), name) = (rig.add_tenant(name, Credits::MAX_SUPPLY), name.to_owned());
+        async move {
+            let files = Files::new(s3.bypassing_cache()).await?;
+            anyhow::ensure!(files.upload(1000).await == Outcome::Right, "the first upload failed");
+            Ok(Self { name, s3, files })
+        }
     }
 
     /// Sends requests at random moments, and waits for all their answers.
@@ -73,26 +75,55 @@ impl Tenant {
         while at_s < seconds {
             let due = began + Duration::from_secs_f64(at_s);
             sleep_until(due).await;
-            let draw: f64 = random.random();
-            let file = match requests {
-                Requests::Puts(least, most) => {
-                    File::fresh((least as f64 * (most as f64 / least as f64).powf(draw)) as usize)
-                }
-                Requests::Gets => self.files.nth((draw * self.files.count() as f64) as usize),
-            };
-            let (files, tenant) = (self.files.clone(), self.name.clone());
-            let is_put = matches!(requests, Requests::Puts(..));
-            tasks.push(tokio::spawn(async move {
-                let answer = async {
-                    if is_put { files.save(file).await } else { files.read(file).await.outcome }
-                };
-                let outcome = timeout(CLIENT_TIMEOUT, answer).await.unwrap_or(Outcome::Failed);
-                let (key, took_s) = (file.key(), due.elapsed().as_secs_f64());
-                Exchange { tenant, is_put, key, size_bytes: file.size_bytes, at_s, took_s, outcome }
-            }));
+            tasks.push(tokio::spawn(self.exchange(requests, random.random(), began, due)));
             at_s -= (1.0 - random.random::<f64>()).ln() / per_s;
         }
         join_all(tasks).await.into_iter().map(|task| task.expect("no request panics")).collect()
+    }
+
+    /// Keeps so many requests open, as a stock client does.
+    pub async fn keep_open(
+        &self,
+        requests: Requests,
+        count: u64,
+        seconds: f64,
+        seed: u64,
+    ) -> Vec<Exchange> {
+        let began = Instant::now();
+        let one_by_one = async |number| {
+            let (mut random, mut record) = (StdRng::seed_from_u64(seed * count + number), vec![]);
+            while began.elapsed().as_secs_f64() < seconds {
+                record.push(self.exchange(requests, random.random(), began, Instant::now()).await);
+            }
+            record
+        };
+        join_all((0..count).map(one_by_one)).await.concat()
+    }
+
+    /// `draw`, from 0 to 1, picks the file.
+    fn exchange(
+        &self,
+        requests: Requests,
+        draw: f64,
+        began: Instant,
+        due: Instant,
+    ) -> impl Future<Output = Exchange> + use<> {
+        let file = match requests {
+            Requests::Puts(least, most) => {
+                File::fresh((least as f64 * (most as f64 / least as f64).powf(draw)) as usize)
+            }
+            Requests::Gets => self.files.nth((draw * self.files.count() as f64) as usize),
+        };
+        let (files, tenant) = (self.files.clone(), self.name.clone());
+        let (is_put, at_s) = (matches!(requests, Requests::Puts(..)), (due - began).as_secs_f64());
+        async move {
+            let answer = async {
+                if is_put { files.save(file).await } else { files.read(file).await.outcome }
+            };
+            let outcome = timeout(CLIENT_TIMEOUT, answer).await.unwrap_or(Outcome::Failed);
+            let (key, took_s) = (file.key(), due.elapsed().as_secs_f64());
+            Exchange { tenant, is_put, key, size_bytes: file.size_bytes, at_s, took_s, outcome }
+        }
     }
 
     /// Counts acknowledged files that do not read back exactly, and refused ones that exist.

@@ -125,6 +125,10 @@ impl Driver {
         lock(&self.state).planner.is_ready(self.now())
     }
 
+    pub(super) fn holdup(&self) -> Option<crate::Holdup> {
+        lock(&self.state).planner.holdup(self.now())
+    }
+
     pub(super) fn balance(&self) -> Option<Credits> {
         lock(&self.state).planner.balance()
     }

@@ -16,7 +16,7 @@ use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure};
 use super::nodes::{Offence, Pads};
 use super::sectors::Sectors;
 use super::transfer::{Delivery, Transfer};
-use crate::SaveError;
+use crate::{Holdup, SaveError};
 
 /// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
 const MAX_FAILURES: u32 = 32;
@@ -152,6 +152,18 @@ impl Flights {
             .values()
             .filter(|it| it.shape.need.class == class && !it.shape.is_backlog && it.is_promising());
         shared.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.unmasked_bytes()))
+    }
+
+    /// When each batch's oldest upload was added, and what it waits for, if it has a lane.
+    pub(super) fn waits(&self) -> impl Iterator<Item = (Duration, Option<Holdup>)> {
+        let holdup = |attempt: &Attempt| match attempt.phase {
+            Phase::Masking(_) => Some(Holdup::Transfer),
+            Phase::Certifying(_) => Some(Holdup::Verifiers),
+            _ => None,
+        };
+        self.batches
+            .values()
+            .map(move |it| (it.since, self.attempts_at(it).filter_map(holdup).max()))
     }
 
     pub(super) fn backlogs(&self) -> usize {

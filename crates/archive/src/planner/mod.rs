@@ -10,6 +10,7 @@
 
 mod depth;
 mod flights;
+mod holdup;
 mod lanes;
 mod messages;
 mod nodes;
@@ -24,6 +25,7 @@ use proof::PAGE_BYTES;
 use protocol::{Credits, LaneId, Peer, Profile, REPLICAS, SectorId, Tick};
 
 use self::flights::{Batch, Context, Flights, History, Shape};
+pub use self::holdup::Holdup;
 use self::lanes::{Class, Need};
 pub use self::messages::{
     AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Pressure, Slice, Upload,
@@ -88,19 +90,31 @@ pub struct Planner {
 enum Source {
     Shared(Class),
     Backlog(Class),
+    /// The small files of tenants that flood. They travel as medium ones do, so that they neither
+    /// lengthen other tenants' batches nor fill the lanes that those have begun.
+    Flood,
 }
 
 impl Source {
     /// Somebody is waiting for each of these, so they always go first.
     const FIRST: [Self; 2] = [Self::Shared(Class::Small), Self::Shared(Class::Medium)];
     /// The others take turns.
-    const IN_TURN: [Self; 5] = [
+    const IN_TURN: [Self; 6] = [
         Self::Backlog(Class::Full),
         Self::Backlog(Class::Bulk),
         Self::Backlog(Class::Medium),
         Self::Backlog(Class::Small),
         Self::Shared(Class::Bulk),
+        Self::Flood,
     ];
+
+    /// The queue that it draws on, and the class of its batches.
+    fn classes(self) -> (Class, Class) {
+        match self {
+            Self::Shared(class) | Self::Backlog(class) => (class, class),
+            Self::Flood => (Class::Small, Class::Medium),
+        }
+    }
 }
 
 /// What came of asking a source for a batch.
@@ -306,9 +320,9 @@ impl Planner {
     }
 
     fn offer(&mut self, source: Source, now: Duration) -> Offer {
-        let (Source::Shared(class) | Source::Backlog(class)) = source;
+        let (queue, class) = source.classes();
         let tenants = self.tenants_for(source, now);
-        let Some(least_bytes) = self.queues[class as usize].least_bytes(&tenants) else {
+        let Some(least_bytes) = self.queues[queue as usize].least_bytes(&tenants) else {
             return Offer::NothingDue;
         };
         let (least_bytes, pads) = match source {
@@ -316,9 +330,9 @@ impl Planner {
                 return Offer::NothingDue;
             }
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
-            Source::Shared(_) if !self.is_due(class, now) => return Offer::NothingDue,
+            _ if !self.is_due(class, now) => return Offer::NothingDue,
             Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
-            Source::Shared(_) => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
+            _ => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
         };
         let need = Need { class, pages: least_bytes.div_ceil(PAGE_BYTES) as u32, pads };
         match self.sectors.pick(need, &self.flights.held_up_lanes(), &[], now) {
@@ -337,6 +351,10 @@ impl Planner {
                 &self.queues[Class::Small as usize].tenants(|_| true)
                     - &self.barred_from_reserve(now)
             }
+            Source::Shared(Class::Small) => {
+                &self.queues[Class::Small as usize].tenants(|_| true) - &self.shares.flooding(now)
+            }
+            Source::Flood => self.shares.flooding(now),
             Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
         }
     }
@@ -388,16 +406,16 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(class) => self.batch_bytes(class),
+            Source::Shared(_) | Source::Flood => self.batch_bytes(need.class),
             Source::Backlog(_) => room_bytes,
         };
-        let load = self.queues[need.class as usize].take(among, room_bytes, enough_bytes);
+        let load = self.queues[source.classes().0 as usize].take(among, room_bytes, enough_bytes);
         let mut pages = (load.used_bytes + footer_bytes).div_ceil(PAGE_BYTES) as u32;
         if room_pages - pages < MIN_ROOM_PAGES {
             pages = room_pages;
         }
-        if let Source::Shared(class) = source {
-            self.last_sent[class as usize] = now;
+        if !matches!(source, Source::Backlog(_)) {
+            self.last_sent[need.class as usize] = now;
         }
 
         let id = BatchId(self.next_batch);

@@ -74,6 +74,11 @@ impl Queue {
         self.lines.values().map(|line| line.waiting_bytes).sum()
     }
 
+    /// When its oldest upload was added.
+    pub(super) fn oldest(&self) -> Option<Duration> {
+        self.lines.values().map(|line| line.uploads[0].since).min()
+    }
+
     /// The tenants whose waiting bytes pass this test.
     pub(super) fn tenants(&self, test: impl Fn(usize) -> bool) -> Tenants {
         let passing = self.lines.iter().filter(|(_, line)| test(line.waiting_bytes));

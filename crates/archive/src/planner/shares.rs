@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use super::queue::Tenants;
 
+/// More uploads a second are a flood. A file is two, its piece and its record.
+const FLOOD_UPLOADS_PER_S: f64 = 800.0;
+
 pub(super) struct Shares {
     /// One for each tenant that has ever uploaded, which the gateway's configuration bounds.
     tenants: BTreeMap<String, Demand>,
@@ -15,6 +18,8 @@ pub(super) struct Shares {
 struct Demand {
     /// As of the last upload.
     recent_bytes: f64,
+    uploads_per_s: f64,
+    flooded_at: Option<Duration>,
     last_upload: Duration,
 }
 
@@ -27,7 +32,21 @@ impl Shares {
     pub(super) fn offered(&mut self, tenant: &str, size_bytes: usize, now: Duration) {
         let demand = self.tenants.entry(tenant.to_owned()).or_default();
         demand.recent_bytes = demand.at(now, self.window) + size_bytes as f64;
+        let age_s = now.saturating_sub(demand.last_upload).as_secs_f64();
+        demand.uploads_per_s = demand.uploads_per_s * (-age_s).exp() + 1.0;
+        if demand.uploads_per_s > FLOOD_UPLOADS_PER_S {
+            demand.flooded_at = Some(now);
+        }
         demand.last_upload = now;
+    }
+
+    /// The [heavy](Self::heavy) tenants that have lately sent a flood of uploads.
+    pub(super) fn flooding(&self, now: Duration) -> Tenants {
+        let has_flooded = |it: &Demand| it.flooded_at.is_some_and(|at| now < at + self.window / 2);
+        if !self.tenants.values().any(has_flooded) {
+            return Tenants::new();
+        }
+        self.heavy(now).into_iter().filter(|tenant| has_flooded(&self.tenants[tenant])).collect()
     }
 
     /// The tenants that have offered more than the mean of those that were active within a window.

@@ -35,6 +35,7 @@ pub use self::upload::{Reached, Upload};
 const REGION: &str = "us-east-1";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 const SIZES_PER_QUOTE: usize = 100_000;
+const HOLDUP_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One gateway, as seen by one access key. Clones share their connections.
@@ -88,6 +89,16 @@ impl S3 {
     pub async fn is_ready(&self) -> bool {
         let Ok(url) = self.endpoint.join("_ready") else { return false };
         send(self.http.get(url), CONNECT_TIMEOUT).await.is_ok()
+    }
+
+    /// What the gateway says that its uploads are waiting for, if any has waited for long.
+    pub async fn holdup(&self) -> Option<String> {
+        let ask = async {
+            let answer = send(self.http.get(self.endpoint.join("_waiting").ok()?), PATIENCE).await;
+            serde_json::from_str::<serde_json::Value>(&text(answer.ok()?).await.ok()?).ok()
+        };
+        let answer = tokio::time::timeout(HOLDUP_TIMEOUT, ask).await.ok()??;
+        Some(answer["uploads_wait_for"].as_str()?.escape_debug().to_string())
     }
 
     /// Whether any listing or receipt so far came from a gateway in read-only mode, and so may be

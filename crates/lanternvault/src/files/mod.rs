@@ -29,6 +29,7 @@ mod tenants;
 mod transfer;
 mod turns;
 mod upkeep;
+mod waits;
 
 pub(crate) use access_keys::AccessKeys;
 pub(crate) use audit::Audit;

@@ -28,6 +28,7 @@ use super::tenants::tenant_of;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{Turns, within_open_files};
 use super::upkeep::Upkeep;
+use super::waits::explain_waits;
 use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
 
@@ -139,7 +140,10 @@ impl Put {
         });
         let at_once = within_open_files(FILES_AT_ONCE);
         let outcomes = uploads.buffer_unordered(at_once).chain(stream::iter(failures).map(Err));
-        let outcome = putting.transfer.finish(&putting.drawer, outcomes).await;
+        let outcome = tokio::select! {
+            outcome = putting.transfer.finish(&putting.drawer, outcomes) => outcome,
+            never = explain_waits(&putting.s3, &putting.transfer.progress) => match never {},
+        };
         if let files @ 1.. = putting.with_other_attributes.get()
             && !self.selection.is_standard_input()
         {

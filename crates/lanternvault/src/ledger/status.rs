@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use client::Network;
 use client::health::{HealthError, NetworkHealth};
+use client::s3::{Credentials, S3};
 use daemon::words::span;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -27,6 +28,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct ShowStatus {
     #[command(flatten)]
     network: NetworkFile,
+    /// A gateway, which is asked what its uploads are waiting for.
+    #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
+    endpoint_url: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -36,6 +40,8 @@ struct Report {
     releases: Releases,
     /// What needs a person, in words.
     warnings: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    uploads_wait_for: Option<String>,
 }
 
 impl ShowStatus {
@@ -61,8 +67,13 @@ impl ShowStatus {
         let releases = Releases::of_all(&network, &status).await;
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
         let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
-        let report = Report { status, releases, warnings };
+        let report = Report { status, releases, warnings, uploads_wait_for: self.holdup().await };
         out.show(&report, &report)
+    }
+
+    async fn holdup(&self) -> Option<String> {
+        // The question is not signed.
+        S3::new(self.endpoint_url.as_ref()?, Credentials::new("", "")).ok()?.holdup().await
     }
 }
 
@@ -119,6 +130,9 @@ impl fmt::Display for Report {
         )?;
         for warning in &self.warnings {
             writeln!(f, "warning: {warning}")?;
+        }
+        if let Some(holdup) = &self.uploads_wait_for {
+            writeln!(f, "the gateway's uploads are waiting for {holdup}")?;
         }
         writeln!(f, "treasury: {}", self.status.treasury)?;
         write!(f, "\n{:64}  {:21}  release", "verifier", "address")?;

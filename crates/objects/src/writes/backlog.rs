@@ -1,32 +1,48 @@
-//! Admission control for bodies that wait on the disk for their receipts.
+//! Admission control for puts. It acts on their headers, so a refusal costs no disk and no change
+//! to the catalogue.
 //!
-//! A burst waits its turn, however large. So does a client that keeps a fixed number of uploads
-//! open, since waiting already slows it down. A tenant whose queue goes on growing is refused
-//! whatever would wait too long at the rate at which the network has lately been saving.
+//! A burst waits its turn. So does a client that keeps a fixed number of uploads open, since waiting
+//! already slows it down. A tenant whose queue goes on growing is *overloading* the network, and is
+//! refused whatever would wait long at the rate at which the network has lately been saving.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Mutex;
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use archive::Throughput;
 use daemon::lock;
+use metadata::names::Name;
 use tokio::time::Instant;
 
 use crate::failure::Failure;
 
-/// A third of the 60 s for which stock clients wait, since the rate can fall after an admission.
-const MAX_WAIT: Duration = Duration::from_secs(20);
-/// Once a body has waited this long, the network has had work throughout, so the bytes saved in
+/// The nodes have minutes of sealing in hand when pads run short, so a longer queue would gain nothing.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+/// Once an upload has waited this long, the network has had work throughout, so the bytes saved in
 /// that time show its capacity.
 const MEASURED_OVER: Duration = Duration::from_secs(10);
+/// A queue goes on growing if it has reached so many new peaks in that time, each a second or more
+/// after the last. Another stock client that starts makes only one or two.
+const RISES: usize = 3;
+const RISE_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after a refusal, a tenant's uploads are not taken for a new burst.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
+/// No stock client keeps more uploads open.
+const STOCK_UPLOADS: usize = 256;
+/// More at once are a flood, whatever they wait for. Each takes a connection, which other tenants need too.
+const MAX_BURST_UPLOADS: usize = 5120;
+/// A tenant with less queued is never refused, so a light one outlasts a stall, and a file of any
+/// size gets in.
+const MIN_QUEUE_BYTES: u64 = 1 << 20;
+/// About what a file's record and padding add to it.
+const OVERHEAD_BYTES: u64 = 1 << 10;
 /// More than `lanternvault put` has in flight.
 const MIN_BUSY_BYTES: u64 = 272 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct Backlogs {
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
     busy_bytes: u64,
 }
 
@@ -40,56 +56,84 @@ struct State {
     arrivals: u64,
 }
 
+/// One tenant's puts, from their headers to their receipts.
 #[derive(Default)]
 struct Queue {
-    /// When each body joined, in order of arrival.
-    joined: BTreeMap<u64, Instant>,
+    uploads: usize,
     size_bytes: u64,
-    /// The most bodies that it has held since it was last empty.
-    peak_bodies: usize,
+    /// When each whole body began to wait for the network, and its number.
+    waiting: BTreeSet<(Instant, u64)>,
+    /// The most uploads that it has held since it was last empty, and the last times that this rose.
+    peak: usize,
+    rises: [Option<Instant>; RISES],
     refused_at: Option<Instant>,
+    /// The hashes of the names that were last refused.
+    refused: VecDeque<u64>,
 }
 
 /// Dropping it leaves the queue.
-pub(super) struct Queued<'a> {
-    backlogs: &'a Backlogs,
+pub(super) struct Queued {
+    state: Arc<Mutex<State>>,
     tenant: String,
     arrival: u64,
     size_bytes: u64,
+    waits_since: Option<Instant>,
+    /// Whether it may wait for pads however small it is. A flood of small files would queue minutes
+    /// of work before it was seen to go on growing, so the archive must be free to shed those.
+    pub(super) is_patient: bool,
+    /// Whether its tenant has more puts open than any stock client would.
+    pub(super) is_of_a_flood: bool,
 }
 
 impl Backlogs {
     /// While the nodes have pads, a wait comes from a fault that will pass or from a slow link, and
     /// a tenant may queue `busy_bytes` whatever the rate.
-    pub(crate) fn new(busy_bytes: u64) -> Self {
-        Self { state: Mutex::default(), busy_bytes: busy_bytes.max(MIN_BUSY_BYTES) }
+    pub(super) fn new(busy_bytes: u64) -> Self {
+        Self { state: Arc::default(), busy_bytes: busy_bytes.max(MIN_BUSY_BYTES) }
     }
 
-    pub(crate) fn join(
+    /// A put of a name that `is_in_flight` is never refused, since it probably joins that write.
+    pub(super) fn join(
         &self,
-        tenant: &str,
-        size_bytes: u64,
+        (name, size_bytes): (&Name, u64),
+        is_in_flight: bool,
         network: Throughput,
         now: Instant,
-    ) -> Result<Queued<'_>, Failure> {
-        let state = &mut *lock(&self.state);
+    ) -> Result<Queued, Failure> {
+        let (state, tenant) = (&mut *lock(&self.state), &name.bucket.tenant);
+        let (size_bytes, name) =
+            (size_bytes + OVERHEAD_BYTES, state.queues.hasher().hash_one(name));
         state.sample(network, now);
         let is_sealing = state.short_of_pads_at.is_some_and(|at| now < at + MEASURED_OVER);
-        let is_too_long = state.queues.get(tenant).is_some_and(|queue| {
-            (is_sealing || queue.size_bytes > self.busy_bytes)
-                && queue.keeps_growing(now)
-                && state.would_wait_too_long(queue.size_bytes, size_bytes, now)
+        let is_excess = state.queues.get(tenant).is_some_and(|queue| {
+            let is_full = is_sealing || queue.size_bytes > self.busy_bytes;
+            ((is_full && queue.is_overloading(now)) || queue.uploads >= MAX_BURST_UPLOADS)
+                && queue.size_bytes >= MIN_QUEUE_BYTES
+                && state.would_wait_too_long(queue.size_bytes, size_bytes)
+                && !is_in_flight
+                && !queue.has_a_place_for_retry(name)
         });
-        let queue = state.queues.entry(tenant.to_owned()).or_default();
-        if is_too_long {
+        let queue = state.queues.entry(tenant.clone()).or_default();
+        if is_excess {
             queue.refused_at = Some(now);
+            queue.refused.truncate(STOCK_UPLOADS);
+            queue.refused.push_front(name);
             return Err(Failure::Overloaded);
         }
+        let is_patient = queue.uploads < queue.peak.max(STOCK_UPLOADS) || queue.was_refused(now);
+        let is_of_a_flood = queue.uploads >= STOCK_UPLOADS;
+        queue.add(size_bytes, now);
         state.arrivals += 1;
-        queue.joined.insert(state.arrivals, now);
-        queue.size_bytes += size_bytes;
-        queue.peak_bodies = queue.peak_bodies.max(queue.joined.len());
-        Ok(Queued { backlogs: self, tenant: tenant.into(), arrival: state.arrivals, size_bytes })
+        let (arrival, state, tenant) = (state.arrivals, self.state.clone(), tenant.clone());
+        Ok(Queued {
+            state,
+            tenant,
+            arrival,
+            size_bytes,
+            waits_since: None,
+            is_patient,
+            is_of_a_flood,
+        })
     }
 }
 
@@ -107,48 +151,99 @@ impl State {
     }
 
     /// Tenants are served equally, so no other sends more before this body than its own tenant does.
-    fn would_wait_too_long(&self, queued_bytes: u64, size_bytes: u64, now: Instant) -> bool {
+    fn would_wait_too_long(&self, queued_bytes: u64, size_bytes: u64) -> bool {
         let Some((first, last)) = self.samples.front().zip(self.samples.back()) else {
             return false;
         };
         let ahead = self.queues.values().map(|it| it.size_bytes.min(queued_bytes + size_bytes));
         let to_save_bytes = ahead.sum::<u64>() + size_bytes;
-        let bytes_per_s = last.1.saturating_sub(first.1) as f64 / (last.0 - first.0).as_secs_f64();
-        self.queues.values().any(|queue| queue.is_standing(now))
-            && to_save_bytes as f64 > bytes_per_s * MAX_WAIT.as_secs_f64()
+        let seconds = (last.0 - first.0).min(MEASURED_OVER).as_secs_f64();
+        let bytes_per_s = last.1.saturating_sub(first.1) as f64 / seconds;
+        to_save_bytes as f64 > bytes_per_s * MAX_WAIT.as_secs_f64()
     }
 }
 
 impl Queue {
-    fn is_standing(&self, now: Instant) -> bool {
-        self.joined.values().next().is_some_and(|oldest| *oldest + MEASURED_OVER <= now)
+    fn add(&mut self, size_bytes: u64, now: Instant) {
+        self.uploads += 1;
+        self.size_bytes += size_bytes;
+        if self.uploads > self.peak {
+            self.peak = self.uploads;
+            if self.rises[0].is_none_or(|last| last + RISE_INTERVAL <= now) {
+                self.rises.rotate_right(1);
+                self.rises[0] = Some(now);
+            }
+        }
     }
 
-    /// An empty queue never does, so a file of any size gets in.
-    fn keeps_growing(&self, now: Instant) -> bool {
-        let was_refused = self.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY);
-        (was_refused && !self.joined.is_empty())
-            || (self.is_standing(now) && self.joined.len() >= self.peak_bodies)
+    fn is_overloading(&self, now: Instant) -> bool {
+        let is_standing = self.waiting.first().is_some_and(|it| it.0 + MEASURED_OVER <= now);
+        let keeps_rising = self.rises[RISES - 1].is_some_and(|at| now < at + MEASURED_OVER);
+        self.was_refused(now) || (is_standing && keeps_rising && self.uploads >= self.peak)
+    }
+
+    fn was_refused(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + REFUSAL_MEMORY)
+    }
+
+    /// A client that comes back after a refusal gives up after a few more. So it may wait, as long
+    /// as the queue gets no longer than it has been.
+    fn has_a_place_for_retry(&self, name: u64) -> bool {
+        self.uploads < self.peak && self.refused.contains(&name)
     }
 }
 
-impl Drop for Queued<'_> {
-    fn drop(&mut self) {
-        if let Some(queue) = lock(&self.backlogs.state).queues.get_mut(&self.tenant) {
-            queue.joined.remove(&self.arrival);
-            queue.size_bytes -= self.size_bytes;
-            if queue.joined.is_empty() {
-                queue.peak_bodies = 0;
-            }
+impl Queued {
+    /// Notes that its body is whole, and waits for the network.
+    pub(super) fn begin_waiting(&mut self, now: Instant) {
+        self.waits_since = Some(now);
+        self.change(|queue| _ = queue.waiting.insert((now, self.arrival)));
+    }
+
+    /// Notes that the archive was too busy for it, which for part of a flood shows an overload.
+    pub(super) fn note_shed(&self, now: Instant) {
+        if !self.is_patient {
+            self.change(|queue| queue.refused_at = Some(now));
         }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Queue)) {
+        lock(&self.state).queues.get_mut(&self.tenant).map(change);
+    }
+}
+
+impl Drop for Queued {
+    fn drop(&mut self) {
+        self.change(|queue| {
+            self.waits_since.map(|since| queue.waiting.remove(&(since, self.arrival)));
+            queue.uploads -= 1;
+            queue.size_bytes -= self.size_bytes;
+            if queue.uploads == 0 {
+                queue.peak = 0;
+            }
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use metadata::names::Bucket;
+
     use super::*;
 
     const MB: u64 = 1_000_000;
+
+    fn put(
+        backlogs: &Backlogs,
+        (tenant, key): (&str, u64),
+        network: Throughput,
+        now: Instant,
+    ) -> Result<Queued, Failure> {
+        let name = Bucket { tenant: tenant.into(), name: "runs".into() }.key(key.to_string());
+        let mut queued = backlogs.join((&name, MB - OVERHEAD_BYTES), false, network, now)?;
+        queued.begin_waiting(now);
+        Ok(queued)
+    }
 
     /// For two minutes, a network saves one file of 1 MB a second, and `offer` says from the second
     /// and the queue's length how many arrive. Gives the refusals, and the queue's final length.
@@ -158,9 +253,9 @@ mod tests {
         for second in 0..120 {
             let network = Throughput { saved_bytes: second * MB, is_short_of_pads };
             let now = began + Duration::from_secs(second);
-            let _light = [(); 3].map(|()| backlogs.join("light", MB, network, now).unwrap());
-            for _ in 0..offer(second, queue.len()) {
-                match backlogs.join("heavy", MB, network, now) {
+            let _light = [(); 3].map(|()| put(&backlogs, ("light", 0), network, now).unwrap());
+            for number in 0..offer(second, queue.len()) as u64 {
+                match put(&backlogs, ("heavy", 1000 * second + number), network, now) {
                     Ok(queued) => queue.push_back(queued),
                     Err(_) => refusals += 1,
                 }
@@ -180,6 +275,24 @@ mod tests {
     fn neither_a_burst_nor_a_client_with_a_fixed_number_of_uploads_is_refused() {
         assert_eq!(run(true, |second, _| if second < 5 { 200 } else { 0 }).0, 0);
         assert_eq!(run(true, |_, queued| 50 - queued).0, 0);
+    }
+
+    #[test]
+    fn nor_is_a_second_such_client_that_starts_while_the_first_is_waiting() {
+        assert_eq!(run(true, |second, queued| if second < 60 { 20 } else { 40 } - queued).0, 0);
+    }
+
+    #[test]
+    fn a_flood_is_refused_from_when_it_is_first_shed_but_a_retry_may_take_a_free_place() {
+        let (backlogs, now) = (Backlogs::new(0), Instant::now());
+        let network = Throughput { saved_bytes: 0, is_short_of_pads: true };
+        let put = |key, at| put(&backlogs, ("heavy", key), network, at);
+        let mut queue = Vec::from_iter((0..300).map(|key| put(key, now).unwrap()));
+        assert_eq!(queue.iter().filter(|it| it.is_patient).count(), STOCK_UPLOADS);
+        queue.pop().unwrap().note_shed(now);
+        let later = now + RISE_INTERVAL;
+        let tries = [300, 300, 301, 301].map(|key| put(key, later));
+        assert_eq!(tries.map(|it| it.is_ok_and(|it| it.is_patient)), [false, true, false, false]);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The life of one write: take a turn, reserve the price, save, record, charge.
 
 mod backlog;
+mod company;
 mod early_parts;
 mod in_flight;
 mod multipart;
@@ -13,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Archive, Draft, SaveError, Writer};
+use archive::{Archive, Draft, Holdup, SaveError, Writer};
 use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint};
 use fair::Permit;
 use futures::TryStreamExt;
@@ -26,6 +27,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::backlog::{Backlogs, Queued};
+use self::company::Company;
 use self::early_parts::PartBacklog;
 pub use self::in_flight::PendingWrite;
 use self::in_flight::{Completion, Outcome, WritesInFlight};
@@ -82,6 +84,12 @@ impl Content {
             Self::Staged(bodies) => bodies.first()?.sha256,
             Self::Copy(source) => source.claim.entry.label.sha256,
         }
+    }
+
+    /// A put's place in its tenant's queue, which it keeps until its receipt.
+    fn take_place(&mut self) -> Option<Queued> {
+        let Self::Staged(bodies) = self else { return None };
+        bodies.first_mut()?.queued.take()
     }
 
     /// The parts that have entries of their own.
@@ -141,6 +149,7 @@ pub struct Writes {
     accounts: Arc<Accounts>,
     in_flight: WritesInFlight,
     backlogs: Backlogs,
+    company: Company,
     part_backlog: PartBacklog,
     spool: Spool,
     is_read_only: bool,
@@ -167,6 +176,7 @@ impl Writes {
             accounts: accounts.clone(),
             in_flight,
             backlogs: Backlogs::new(busy_bytes),
+            company: Company::default(),
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             is_read_only: options.read_only,
@@ -184,13 +194,13 @@ impl Writes {
         let write = self.price(write, authority.clone()).await?;
         let ((begun, turn), (completion, outcome)) = (oneshot::channel(), watch::channel(None));
         let writes = self.clone();
-        tokio::spawn(async move {
+        tokio::spawn(fair::Tenant::current().scope(async move {
             let turn = writes.take_turn(&write, &completion).await;
             _ = begun.send(turn.clone().map(|(version, _)| version));
             if let Ok((version, turn)) = turn {
                 writes.see_through(write, version, turn, completion).await;
             }
-        });
+        }));
         // The task ends early only if the gateway does, and then nothing may be said of the write.
         let Ok(version) = turn.await else { return std::future::pending().await };
         Ok(PendingWrite { version: version?, outcome })
@@ -338,16 +348,18 @@ impl Writes {
     }
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
-        let Priced { intent, authority, kind, content, reused, place } = write;
+        let Priced { intent, authority, kind, mut content, reused, place } = write;
         let Intent { name, charge, upload, part, .. } = intent;
         // Packing can take minutes. A later time would have `sync` skip an edit made meanwhile.
         let modified_ms = now_ms();
+        let mut queued = content.take_place();
+        queued.iter_mut().for_each(|it| it.begin_waiting(Instant::now()));
         let saved = async {
             let (tenant, is_part) = (&name.bucket.tenant, part.is_some());
-            let _standing = if is_part { None } else { self.join_backlog(tenant, &content)? };
+            let is_patient = queued.as_ref().is_some_and(|it| it.is_patient);
             let sha256 = content.sha256();
             let drafts = match reused {
-                None => Box::pin(self.pack(tenant, content, is_part)).await?,
+                None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
             };
             // This is after the write has its serial, and the last point at which it can be refused.
@@ -360,21 +372,14 @@ impl Writes {
         match (&outcome, upload) {
             (Ok(_), Some(upload)) => self.spool.remove_upload(upload).await,
             (Ok(_), None) => {}
-            (Err(_), _) => self.withdraw(version, place).await,
+            (Err(failure), _) => {
+                if let (Failure::Busy, Some(queued)) = (failure, queued) {
+                    queued.note_shed(Instant::now());
+                }
+                self.withdraw(version, place).await;
+            }
         }
         outcome
-    }
-
-    /// Small bodies need no line, since memory bounds them, and an upload's parts are in already.
-    fn join_backlog(&self, tenant: &str, content: &Content) -> Result<Option<Queued<'_>>, Failure> {
-        let Content::Staged(bodies) = content else { return Ok(None) };
-        match &bodies[..] {
-            [body] if body.is_on_disk() && body.early_part.is_none() => self
-                .backlogs
-                .join(tenant, body.size_bytes, self.archive.throughput(), Instant::now())
-                .map(Some),
-            _ => Ok(None),
-        }
     }
 
     /// Saves and records an entry, and gives the last window of its term.
@@ -419,6 +424,7 @@ impl Writes {
         tenant: &str,
         content: Content,
         is_part: bool,
+        is_patient: bool,
     ) -> Result<Option<Vec<Draft>>, Failure> {
         let early_parts = content.early_parts();
         let mut bodies = match content {
@@ -444,7 +450,7 @@ impl Writes {
             let mut writer = if is_under_way || !drafts.is_empty() {
                 self.archive.bulk_writer(tenant, body.size_bytes)
             } else {
-                match self.archive.writer(tenant, body.size_bytes) {
+                match self.archive.writer_that_waits(is_patient, tenant, body.size_bytes) {
                     Err(SaveError::Busy) if body.is_on_disk() => {
                         self.archive.next_writer(tenant, body.size_bytes).await
                     }
@@ -468,7 +474,8 @@ impl Writes {
         Ok(writer.finish()?)
     }
 
-    /// Makes room for a file's body, unless it is plain already that the tenant cannot pay.
+    /// Makes room for a file's body, unless it is plain already that the tenant cannot pay, or that
+    /// the file would wait too long.
     pub async fn stage(
         &self,
         name: &Name,
@@ -476,14 +483,32 @@ impl Writes {
         authority: &Authority,
     ) -> Result<Staging, Failure> {
         let tenant = &name.bucket.tenant;
+        let is_in_flight = self.in_flight.unheard(name).is_some();
+        let (network, now) = (self.archive.throughput(), Instant::now());
+        let queued = self.backlogs.join((name, size_bytes), is_in_flight, network, now)?;
+        if queued.is_of_a_flood {
+            self.company.pace_flood(tenant, daemon::blocking(|| ())).await;
+        }
         // A retry is paid for already.
         if !self.accounts.can_pay(tenant, size_bytes).await?
-            && self.in_flight.unheard(name).is_none()
+            && !is_in_flight
             && !self.catalogue.is_being_written(name).await?
         {
             return Err(Failure::TooLittleCredit);
         }
-        self.spool.stage(Sender { tenant, authority }, size_bytes).await
+        let mut staging = self.spool.stage(Sender { tenant, authority }, size_bytes).await?;
+        staging.queued = Some(queued);
+        Ok(staging)
+    }
+
+    /// Notes that a tenant is using the gateway, so that others' floods leave it room.
+    pub fn note_request(&self, tenant: &str) {
+        self.company.note_request(tenant);
+    }
+
+    /// What holds up this gateway's uploads, if any has waited for long.
+    pub fn holdup(&self) -> Option<Holdup> {
+        self.archive.holdup()
     }
 
     /// Waits until no write is in flight, even one whose client has gone.

@@ -20,6 +20,7 @@ use tokio::fs;
 use tokio::fs::File;
 
 use super::Writes;
+use super::backlog::Queued;
 use crate::failure::Failure;
 
 /// A body up to this size stays in memory.
@@ -52,6 +53,7 @@ pub struct Staging {
     hasher: Box<blake3::Hasher>,
     /// `None` for a part, whose SHA-256 says nothing of its file's.
     sha256: Option<sha2::Sha256>,
+    pub(super) queued: Option<Queued>,
 }
 
 /// A whole body.
@@ -63,6 +65,7 @@ pub struct Staged {
     pub(crate) sha256: Option<Sha256>,
     /// Set for a part that has an entry of its own, whose pieces its file takes over.
     pub(crate) early_part: Option<PartId>,
+    pub(super) queued: Option<Queued>,
 }
 
 enum Place {
@@ -296,7 +299,14 @@ impl Staging {
         let place = self.disk.map_or(Place::Memory(self.memory), |(_, file)| Place::Passing(file));
         let blake3 = Checksum(self.hasher.finalize().into());
         let sha256 = self.sha256.map(|hasher| Sha256(hasher.finalize().into()));
-        Staged { place, size_bytes: self.size_bytes, blake3, sha256, early_part: None }
+        Staged {
+            place,
+            size_bytes: self.size_bytes,
+            blake3,
+            sha256,
+            early_part: None,
+            queued: self.queued,
+        }
     }
 }
 
@@ -304,7 +314,14 @@ impl Staged {
     /// A part that is in the spool, which must be [pinned](Spool::pin) before it is read.
     pub(crate) fn of_part(part: PartId) -> Self {
         let PartId { size_bytes, blake3, .. } = part;
-        Self { place: Place::Part(part), size_bytes, blake3, sha256: None, early_part: None }
+        Self {
+            place: Place::Part(part),
+            size_bytes,
+            blake3,
+            sha256: None,
+            early_part: None,
+            queued: None,
+        }
     }
 
     pub(crate) fn is_on_disk(&self) -> bool {

@@ -76,6 +76,8 @@ impl Api {
         let tenants = self.store.roster.now().map_err(Failure::from)?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
+        fair::Tenant::identify(&tenant);
+        self.store.writes.note_request(&tenant);
         let authority = Authority::of(id, holder);
         let caller =
             Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };

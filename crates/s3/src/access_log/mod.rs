@@ -20,12 +20,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
+use fair::TenantTurns;
 use futures::{Stream, StreamExt, stream};
 use jiff::Timestamp;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 const DEFAULT_MAX_BYTES: u64 = 4 << 30;
@@ -83,7 +83,7 @@ pub struct AccessLog {
     max_bytes: u64,
     files: Mutex<Files>,
     /// One for each class.
-    turns: [Arc<Semaphore>; 2],
+    turns: [TenantTurns; 2],
     lost: Counter,
 }
 
@@ -120,7 +120,7 @@ impl AccessLog {
             folder,
             max_bytes: max_bytes.unwrap_or(DEFAULT_MAX_BYTES),
             files: Mutex::default(),
-            turns: [(); 2].map(|()| Arc::new(Semaphore::new(2))),
+            turns: [(); 2].map(|()| TenantTurns::new(2)),
             lost: daemon::registered(registry, "access_log_lost_lines", help, Counter::default()),
         })
     }
@@ -138,7 +138,7 @@ impl AccessLog {
                 serde_json::to_writer(&mut lines, record)?;
                 lines.push(b'\n');
             }
-            let turn = self.turns[class as usize].clone().acquire_owned().await;
+            let turn = self.turns[class as usize].turn().await;
             let write = move || {
                 let _turn = turn;
                 log.write(author, &lines)
