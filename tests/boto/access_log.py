@@ -70,7 +70,7 @@ class AccessLog(Lab):
         path, file = f"/{self.bucket}/f", {"Bucket": self.bucket, "Key": "f"}
         older = client(signature="s3").generate_presigned_url("get_object", file)
         statuses = [
-            send("PUT", path, signed("PUT", path, {"x-amz-object-lock-mode": "COMPLIANCE"}))[0],
+            send("PUT", path, signed("PUT", path, {"x-amz-storage-class": "GLACIER"}))[0],
             send("PUT", path, signed("PUT", path) | {"x-amz-meta-planted": "1"})[0],
             send("POST", path, signed("POST", path))[0],
             send("PATCH", path, signed("PATCH", path))[0],

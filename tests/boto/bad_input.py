@@ -73,7 +73,7 @@ class BadInput(Lab):
     def test_what_we_do_not_have(self):
         self.refused("NotImplemented", self.call, "get_bucket_website")
         self.refused("NotImplemented", self.put, "f", ACL="public-read")
-        self.refused("NotImplemented", self.put, "f", ObjectLockLegalHoldStatus="ON")
+        self.refused("InvalidRequest", self.put, "f", ObjectLockLegalHoldStatus="ON")
         self.refused("AccessDenied", self.put, "f", ExpectedBucketOwner="another")
         for cipher in ["AES256", "aws:kms"]:
             self.refused("NotImplemented", self.put, "f", ServerSideEncryption=cipher)

@@ -395,7 +395,7 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
 async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     // The schema of b1aef5fb, whose last tables were made after the catalogue had rows.
     let mut sql = "DELETE FROM copies; DROP TABLE duplicates; PRAGMA user_version = 24;".to_owned();
-    sql += "DROP TABLE charges;";
+    sql += "DROP TABLE charges; DROP TABLE locks;";
     sql += "ALTER TABLE head RENAME doubted_below TO history;";
     // These name the newer columns. The migration makes them again.
     for table in ["head", "runs", "versions"] {

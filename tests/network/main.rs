@@ -40,6 +40,7 @@ mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
 mod nightly_jobs;
+mod object_lock;
 mod old_answers;
 mod operators;
 mod outages;

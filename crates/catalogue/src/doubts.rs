@@ -18,7 +18,7 @@ use metadata::settings::Settings;
 use protocol::Window;
 
 use super::sql::{Db, all, exists, first, run};
-use super::{Catalogue, Result, SettingsEntry, Version, schema, serials};
+use super::{Catalogue, Result, SettingsEntry, Version, locks, schema, serials};
 
 /// Saves a query for each request. Each heartbeat refreshes it.
 #[derive(Clone, Default)]
@@ -72,6 +72,7 @@ impl Catalogue {
 
     /// The first of these versions that is in doubt.
     pub async fn first_in_doubt(&self, versions: Vec<Serial>) -> Result<Option<Serial>> {
+        let has_locks = self.has_table_of_locks().await?;
         let read = move |db: Db| {
             if exists(db, "SELECT 1 FROM dues WHERE bucket = 0 AND lapsed = 1 LIMIT 1", ())? {
                 let sql = "SELECT 1 FROM dues WHERE version = ?1 AND bucket = 0 AND lapsed = 1";
@@ -81,7 +82,7 @@ impl Catalogue {
                     }
                 }
             }
-            Ok(None)
+            if has_locks { locks::first_in_doubt(db, &versions) } else { Ok(None) }
         };
         self.db.read(read).await
     }
@@ -106,12 +107,12 @@ pub(crate) fn below(db: Db) -> Result<Serial> {
 }
 
 pub(crate) fn mark(db: Db, paid_before: Window) -> Result<()> {
-    let sql = "SELECT DISTINCT bucket FROM due_totals WHERE paid < ?1";
+    let sql = "SELECT DISTINCT bucket FROM due_totals WHERE bucket > 0 AND paid < ?1";
     for bucket in all(db, sql, (paid_before.0,), |row| row.get::<i64>(0))? {
         let sql = "UPDATE dues SET bucket = 0, lapsed = 1
                    WHERE bucket = ?1 AND lapsed IN (0, 1) AND paid < ?2";
         run(db, sql, (bucket, paid_before.0))?;
         run(db, "DELETE FROM due_totals WHERE bucket = ?1 AND paid < ?2", (bucket, paid_before.0))?;
     }
-    Ok(())
+    locks::doubt(db, paid_before)
 }

@@ -139,7 +139,7 @@ impl Catalogue {
 }
 
 impl Due {
-    fn from_row(row: &Row) -> Result<Self> {
+    pub(crate) fn from_row(row: &Row) -> Result<Self> {
         Ok(Self { version: Serial(row.get(0)?), price: Credits(row.get(1)?), paid: row.get(2)? })
     }
 }

@@ -18,8 +18,7 @@ pub fn bucket() -> Bucket {
 }
 
 pub fn file() -> Kind {
-    let (etag, headers, checksum, parts, upload, tags, depositor) = Default::default();
-    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload, tags, depositor })
+    Kind::File(File { size_bytes: 10, ..File::default() })
 }
 
 /// The catalogue does not check receipts, so this one proves nothing.

@@ -14,6 +14,7 @@ use metadata::{Kind, Metadata, Tags};
 use protocol::{Checksum, Claim, Credits, SectorId};
 
 use super::group::Groupable;
+use super::locks::{self, LockChange};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, all_rows, exists, first, run, run_rows};
 use super::{
@@ -67,6 +68,8 @@ pub enum Condition {
     Version(Serial),
     /// For a bucket's own entry: its settings are still those that were changed.
     Settings(SettingsChange),
+    /// For an entry with a lock: the version's lock is still the one that was changed.
+    Lock(LockChange),
 }
 
 /// The version that a write read as its own key's newest, and from which it was made. If that has
@@ -95,6 +98,7 @@ pub enum Turn {
     Outdated,
     NoSuchBucket,
     BucketNotEmpty,
+    BucketHasLocks,
     NoSuchKey,
     /// Its upload has been completed or aborted.
     NoSuchUpload,
@@ -370,6 +374,7 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
         Some(Condition::Settings(change)) if flying.is_none() => {
             settings::judge(db, &intent.name.bucket, change)?
         }
+        Some(Condition::Lock(change)) if flying.is_none() => locks::judge(db, change)?,
         _ => intent.judge(flying.is_some(), newest),
     };
     if turn != Turn::Go {
@@ -427,6 +432,8 @@ fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
         exists(db, sql, (tenant, name, &b""[..], made, deletion.as_slice()))?
     } else if exists(db, "SELECT 1 FROM objects WHERE bucket = ?1 LIMIT 1", (id,))? {
         return Ok(Some(Turn::BucketNotEmpty));
+    } else if locks::any_in_force(db, id)? {
+        return Ok(Some(Turn::BucketHasLocks));
     } else {
         let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key > ?3 LIMIT 1";
         exists(db, sql, (tenant, name, &b""[..]))?
@@ -533,7 +540,7 @@ impl Intent {
 
 /// What a write and its retry have in common: their metadata, and the checksum of each part.
 pub fn fingerprint(kind: &Kind, parts: Vec<Checksum>) -> blake3::Hash {
-    blake3::hash(&codec::encode(&(kind, parts)))
+    blake3::hash(&codec::encode(&(kind.as_requested(), parts)))
 }
 
 /// That of the write which saved an entry.

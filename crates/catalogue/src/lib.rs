@@ -27,6 +27,7 @@ mod intents;
 mod leeway;
 mod link;
 mod listing;
+mod locks;
 mod log_marks;
 mod marks;
 mod pages;
@@ -77,6 +78,7 @@ pub use self::leeway::Seats;
 pub use self::link::Link;
 pub use self::link::LinkError;
 pub use self::listing::{Listed, PAGE_ITEMS, Page, Query};
+pub use self::locks::{LockChange, LockedDue, lock_slot};
 pub use self::renewals::Reservation;
 pub use self::runs::{Newcomer, Reach, Run, RunId};
 pub use self::settings::{SettingsChange, SettingsEntry};
@@ -91,6 +93,7 @@ pub struct Catalogue {
     doubted_before: AtomicU32,
     doubted_below: DoubtedBelow,
     incomplete: IncompleteCache,
+    is_migrated: AtomicBool,
     known_buckets: Mutex<HashSet<Bucket>>,
     /// The least serial that this gateway has newly recorded since the rescue last asked.
     oldest_news: Arc<Mutex<Option<Serial>>>,
@@ -132,6 +135,7 @@ impl Catalogue {
             doubted_before,
             doubted_below,
             incomplete,
+            is_migrated: AtomicBool::new(false),
             known_buckets,
             oldest_news,
             witness,

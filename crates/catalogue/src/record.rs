@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
+use metadata::lock::Lock;
 use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use metadata::{Kind, Metadata};
@@ -14,7 +15,7 @@ use super::sql::{Db, Value, all_rows, changes, decoded, encoded, run, run_rows};
 use super::versions::{self, Term};
 use super::{
     Catalogue, Result, Witness, advances, billing, buckets, burials, dues, intents, leeway,
-    renewals, settings, tags, uploads,
+    lock_slot, locks, renewals, settings, tags, uploads,
 };
 
 /// A receipt, with all that can be worked out before the writer takes it.
@@ -133,7 +134,7 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
                WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND ends < ?4";
     let key = (buckets::id(db, &Name::of(label).bucket)?, label.key.as_bytes());
     let lasts_longer = match kind {
-        Kind::Tags { .. } => tags::extend(db, term)?,
+        Kind::Tags { .. } | Kind::Lock(_) => tags::extend(db, term)?,
         _ => changes(db, sql, (key.0, key.1, -version.0, term.ends.0))?,
     };
     if !lasts_longer {
@@ -183,6 +184,11 @@ fn record<'a>(
 ) -> Result<Option<i64>> {
     let Recording { name: Name { bucket, key }, entry, term, .. } = new;
     let Term { version, ends } = *term;
+    let count_renewal = |paid: Option<Window>| {
+        let paid = paid.unwrap_or_default();
+        let period = new.schedule.map_or(paid, |schedule| schedule.period_of(paid));
+        billing::count_renewal(db, &bucket.tenant, period, version, entry)
+    };
     match &entry.kind {
         Kind::Tags { file, .. } => return tags::record(db, version, *file, ends).map(|()| None),
         Kind::Part(part) => return uploads::record_part(db, version, *part).map(|()| None),
@@ -192,10 +198,19 @@ fn record<'a>(
             return renewals::record(db, version, ends, &[]).map(|()| None);
         }
         Kind::Renewal(files) => {
-            let paid = files.iter().map(|file| file.paid).max().unwrap_or_default();
-            let period = new.schedule.map_or(paid, |schedule| schedule.period_of(paid));
-            billing::count_renewal(db, &bucket.tenant, period, version, entry)?;
-            return renewals::record(db, version, ends, files).map(|()| None);
+            count_renewal(files.iter().map(|file| file.paid).max())?;
+            renewals::record(db, version, ends, files)?;
+            return locks::settle(db, files.iter().map(|it| it.version), new.schedule)
+                .map(|()| None);
+        }
+        Kind::LockedRenewal(records) => {
+            count_renewal(records.iter().map(|(_, record)| record.paid).max())?;
+            renewals::record(db, version, ends, &[])?;
+            return locks::record(db, records, new.schedule).map(|()| None);
+        }
+        Kind::Lock(record) => {
+            tags::record(db, version, lock_slot(record.file), ends)?;
+            return locks::record(db, &[(version, *record)], new.schedule).map(|()| None);
         }
         Kind::File(_) | Kind::Deletion | Kind::Bucket | Kind::Settings(_) => {}
     }
@@ -217,12 +232,15 @@ fn record<'a>(
 /// entries are versions of the empty key, so that its deletion hides its making as a file's would.
 fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
     let sql = "SELECT column1,
-                   (SELECT -age FROM versions WHERE bucket = column2 AND key = column3 ORDER BY age LIMIT 1)
+                   (SELECT -age FROM versions WHERE bucket = column2 AND key = column3 ORDER BY age LIMIT 1),
+                   (SELECT file FROM locks WHERE file = column1)
                FROM (VALUES {rows}) AS wanted";
     let keys = new.iter().map(|(bucket, it)| (it.term.version.0, *bucket, it.name.key.as_bytes()));
-    let before = all_rows(db, sql, keys, |row| Ok((row.get(0)?, row.get(1)?)))?;
-    let (before, no_etag) = (BTreeMap::<i64, Option<i64>>::from_iter(before), String::new());
+    let before = all_rows(db, sql, keys, |row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?))))?;
+    let (before, no_etag) =
+        (BTreeMap::<i64, (Option<i64>, Option<i64>)>::from_iter(before), String::new());
     let (mut rows, mut listed, mut rented) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut locked, mut hidden) = (Vec::new(), Vec::new());
     for &(bucket, Recording { name, term, entry, .. }) in new {
         let (key, Term { version, ends }) = (name.key.as_bytes(), *term);
         let (size_bytes, etag) = match &entry.kind {
@@ -232,7 +250,11 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
         };
         let checksum = encoded(&versions::checksum_column(entry));
         rows.push((bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0, checksum));
-        match before[&version.0].map(Serial) {
+        let (newest, known_lock) = before[&version.0];
+        let has_lock =
+            known_lock.is_some() || entry.kind.file().is_some_and(|it| it.lock != Lock::default());
+        locked.extend(has_lock.then_some(((bucket, key), version, entry)));
+        match newest.map(Serial) {
             Some(newer) if newer > version => {
                 burials::note(db, (bucket, key), newer, Window(0))?;
                 continue;
@@ -240,10 +262,11 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
             Some(older) => {
                 burials::note(db, (bucket, key), version, ends)?;
                 dues::stop(db, older)?;
+                hidden.push(older);
             }
             None => {}
         }
-        rented.extend(entry.rent.map(|rent| (bucket, *term, rent)));
+        rented.extend(entry.rent.filter(|_| !has_lock).map(|rent| (bucket, *term, rent)));
         match entry.kind {
             Kind::File(_) => listed.push((bucket, key, -version.0)),
             _ => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", (bucket, key))?,
@@ -252,5 +275,8 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
     run_rows(db, "INSERT INTO versions VALUES {rows}", rows)?;
     let sql = "INSERT INTO objects VALUES {rows} ON CONFLICT (bucket, key) DO UPDATE SET age = excluded.age";
     run_rows(db, sql, listed)?;
-    dues::start(db, &rented)
+    dues::start(db, &rented)?;
+    locks::add_files(db, &locked)?;
+    let changed = locked.iter().map(|(_, version, _)| *version).chain(hidden);
+    locks::settle(db, changed, new.first().and_then(|(_, it)| it.schedule))
 }

@@ -11,7 +11,7 @@ use protocol::{Credits, Window};
 
 use super::dues::{self, Due};
 use super::sql::{Db, all, run};
-use super::{Catalogue, Intent, Result, Turn, gaps, intents};
+use super::{Catalogue, Intent, Result, Turn, gaps, intents, locks};
 
 /// How many files one entry renews.
 const FILES_AT_ONCE: usize = 1024;
@@ -50,6 +50,7 @@ impl Catalogue {
             if gaps::any(db)? {
                 return Ok(false);
             }
+            locks::forget_orphans(db)?;
             let sql = "SELECT version FROM renewals WHERE ends < ?1 ORDER BY ends LIMIT ?2";
             let ended = all(db, sql, (now.0, FORGOTTEN_AT_ONCE), |row| row.get::<i64>(0))?;
             for &version in &ended {

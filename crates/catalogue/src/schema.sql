@@ -231,6 +231,25 @@ CREATE TABLE renewal_charges (
     PRIMARY KEY (tenant, period)
 ) STRICT, WITHOUT ROWID;
 
+-- Each version that has, or has had, a lock: see locks/mod.rs. `listed_paid` is the last paid time
+-- that was bought while it was listed. The bucket is 0 until the version itself is recorded.
+CREATE TABLE locks (
+    file INTEGER PRIMARY KEY,
+    set_by INTEGER NOT NULL,
+    state BLOB NOT NULL,
+    until_ms INTEGER NOT NULL,
+    paid INTEGER NOT NULL,
+    listed_paid INTEGER NOT NULL,
+    bucket INTEGER NOT NULL,
+    key BLOB NOT NULL,
+    price INTEGER NOT NULL,
+    set_aside INTEGER NOT NULL DEFAULT 0,
+    doubted INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX locks_by_key ON locks (bucket, key, file);
+CREATE INDEX locks_by_date ON locks (bucket, until_ms);
+CREATE INDEX locks_in_doubt ON locks (doubted) WHERE doubted = 1;
+
 -- Multipart uploads.
 
 -- Those that are unfinished. The network knows nothing of them, so no rebuild finds them.

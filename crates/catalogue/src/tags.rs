@@ -68,7 +68,8 @@ fn is_needed(db: Db, version: Serial) -> Result<bool> {
     if exists(db, sql, (file.0, version.0))? {
         return Ok(false);
     }
-    match versions::claim(db, file)? {
+    // An entry with a lock is filed under its `lock_slot`.
+    match versions::claim(db, Serial(file.0.abs()))? {
         Some(claim) => Ok(Metadata::of(&claim.entry.label)?.kind.file().is_some()),
         None => gaps::any(db),
     }

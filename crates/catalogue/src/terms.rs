@@ -8,7 +8,7 @@ use protocol::{Certified, Claim, Saved, SectorId, Window};
 
 use super::sql::{Db, Row, all, changes, encoded, first, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, buckets, burials, dues, gaps, uploads};
+use super::{Catalogue, Result, buckets, burials, dues, gaps, locks, uploads};
 
 pub(crate) const ENDED: &str =
     "SELECT -age, ends FROM versions WHERE ends < ?1 ORDER BY ends, age DESC LIMIT ?2";
@@ -72,6 +72,7 @@ impl Catalogue {
             run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
             run(db, "DELETE FROM copies WHERE version = ?1", (version.0,))?;
             dues::stop(db, version)?;
+            locks::forget(db, &claim.entry.label.tenant, version)?;
             let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);
             if !is_newest || !(versions::hides_any(db, key, version)? || gaps::any(db)?) {
                 return forget(db, key, version);

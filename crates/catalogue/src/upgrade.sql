@@ -38,6 +38,23 @@ CREATE TABLE duplicates (
 ) STRICT, WITHOUT ROWID;
 CREATE INDEX duplicates_by_sector ON duplicates (sector, ends);
 
+CREATE TABLE locks (
+    file INTEGER PRIMARY KEY,
+    set_by INTEGER NOT NULL,
+    state BLOB NOT NULL,
+    until_ms INTEGER NOT NULL,
+    paid INTEGER NOT NULL,
+    listed_paid INTEGER NOT NULL,
+    bucket INTEGER NOT NULL,
+    key BLOB NOT NULL,
+    price INTEGER NOT NULL,
+    set_aside INTEGER NOT NULL DEFAULT 0,
+    doubted INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX locks_by_key ON locks (bucket, key, file);
+CREATE INDEX locks_by_date ON locks (bucket, until_ms);
+CREATE INDEX locks_in_doubt ON locks (doubted) WHERE doubted = 1;
+
 DROP TABLE lost_entries;
 DROP TABLE undone_entries;
 DROP TABLE refusals;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use metadata::checksum::{Checksum, Scheme};
+use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{Headers, PartId, Tags, is_early, now_ms};
 use protocol::{Claim, SectorId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
 use super::{Basis, Catalogue, Result, buckets, gaps, serials, versions};
@@ -17,7 +18,7 @@ const GROW: &str =
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 
 /// What was said of a file when its upload began.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub headers: Headers,
     pub scheme: Option<Scheme>,
@@ -25,6 +26,15 @@ pub struct Plan {
     /// None of its parts is saved in a sector before this.
     pub floor: SectorId,
     pub depositor: Option<String>,
+    #[serde(deserialize_with = "unless_absent")]
+    pub lock: Lock,
+}
+
+/// For a last field, which the records of b1aef5fb end without.
+fn unless_absent<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    rest: D,
+) -> std::result::Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// A part that is in the spool, or has been saved from there.

@@ -30,7 +30,7 @@ pub struct Charges {
     pub bytes_saved: u64,
     pub uploads: u64,
     pub renewals: u64,
-    /// For making the bucket, its settings, tags, and aborted uploads.
+    /// For making the bucket, its settings, tags, changes to locks, and aborted uploads.
     pub other: u64,
     pub refunds: u64,
 }
@@ -55,7 +55,7 @@ impl Charges {
         }
         *match entry.kind {
             Kind::File(_) => &mut self.uploads,
-            Kind::Renewal(_) => &mut self.renewals,
+            Kind::Renewal(_) | Kind::LockedRenewal(_) => &mut self.renewals,
             _ => &mut self.other,
         } += entry.charge.0;
     }

@@ -7,6 +7,8 @@ use protocol::{Credits, Label, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
+use crate::encoding::EncodedKind;
+use crate::lock::{Lock, LockRecord};
 use crate::names::{Bucket, Name, PartId, Serial, Tags};
 use crate::settings::Settings;
 
@@ -31,6 +33,7 @@ pub struct Rent {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedKind", into = "EncodedKind")]
 pub enum Kind {
     Bucket,
     /// Of a file, or of a bucket. It hides what came before, and destroys nothing.
@@ -49,6 +52,10 @@ pub enum Kind {
     Part(PartId),
     /// The end of a multipart upload that must never be completed. It is not a version of any key.
     Abort(Serial),
+    /// Replaces the lock of an earlier version of the same key.
+    Lock(LockRecord),
+    /// Like a `Renewal`, for locked versions. Each comes with the entry that set its lock.
+    LockedRenewal(Vec<(Serial, LockRecord)>),
 }
 
 /// The start of an upload waits for its completion, so a small one wastes nothing if it is abandoned.
@@ -67,7 +74,7 @@ pub struct Renewed {
     pub paid: Window,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
     pub size_bytes: u64,
     pub etag: String,
@@ -80,6 +87,9 @@ pub struct File {
     pub tags: Tags,
     /// The id of the key that sent it, if that key is write-only. Only that key's retries succeed.
     pub depositor: Option<String>,
+    /// The lock that it was saved with. Its [`Kind`] encodes this.
+    #[serde(skip)]
+    pub lock: Lock,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +134,14 @@ impl Kind {
         }
     }
 
+    /// Without what differs between a write and its retry.
+    pub fn as_requested(&self) -> Self {
+        match self.clone() {
+            Self::File(file) => Self::File(File { lock: file.lock.as_requested(), ..file }),
+            kind => kind,
+        }
+    }
+
     /// The multipart upload that it completes or aborts.
     pub fn ended_upload(&self) -> Option<Serial> {
         match self {
@@ -160,6 +178,7 @@ pub fn now_ms() -> i64 {
 mod tests {
     use super::*;
     use crate::checksum::Algorithm;
+    use crate::lock::{BucketLock, Period};
 
     #[test]
     fn the_first_format_never_changes() {
@@ -170,7 +189,17 @@ mod tests {
         let retagged = Kind::Tags { file: Serial(6), tags: tags.clone() };
         let upload = Some(Serial(4));
         let depositor = Some("d".into());
-        let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags, depositor };
+        let file = File {
+            size_bytes: 3,
+            etag,
+            headers,
+            checksum,
+            parts,
+            upload,
+            tags,
+            depositor,
+            ..File::default()
+        };
         let renewal = Kind::Renewal(vec![Renewed { version: Serial(6), paid: Window(9) }]);
         let kinds = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged, renewal];
         let encoded = kinds.map(|kind| {
@@ -188,5 +217,26 @@ mod tests {
                 "00020505010c0900"
             ]
         );
+    }
+
+    #[test]
+    fn nor_do_the_kinds_that_were_added_to_it() {
+        let mode = protocol::RetentionMode::Compliance;
+        let retention = Some(protocol::Retention { mode, until: protocol::UnixTime(7) });
+        let lock = Lock { retention, last_window: Window(8), is_default: false, legal_hold: true };
+        let record = LockRecord { file: Serial(6), lock, paid: Window(9), was_listed: true };
+        let object_lock = Some(BucketLock { default: Some((mode, Period::Years(2))) });
+        for (kind, encoded) in [
+            (Kind::File(File { lock, ..File::default() }), "080000000000000000010107080001"),
+            (
+                Kind::Settings(Settings { object_lock, ..Settings::default() }.into()),
+                "0900000000000001010104",
+            ),
+            (Kind::Lock(record), "0a0c0101070800010901"),
+            (Kind::LockedRenewal(vec![(Serial(7), record)]), "0b010e0c0101070800010901"),
+        ] {
+            assert_eq!(hex::encode(codec::encode(&kind)), encoded);
+            assert_eq!(codec::decode(&codec::encode(&kind)), Ok(kind));
+        }
     }
 }

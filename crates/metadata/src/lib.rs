@@ -3,7 +3,9 @@
 
 pub mod charges;
 pub mod checksum;
+mod encoding;
 mod entry;
+pub mod lock;
 pub mod names;
 pub mod schedule;
 pub mod settings;

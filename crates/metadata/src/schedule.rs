@@ -7,6 +7,9 @@
 
 use protocol::{Calendar, CreditLimit, Credits, Outlook, Profile, Window};
 
+use crate::Rent;
+use crate::lock::Lock;
+
 /// Paid time is counted in days, of which a term has this many. Files that were saved together then
 /// fall due together, and a bucket's dues add up to few rows.
 const DAYS_IN_TERM: u32 = 730;
@@ -90,6 +93,22 @@ impl Schedule {
     /// The credit that keeps every file for one renewal's length from now. Uploads cannot spend it.
     pub fn reserve(&self, dues: &[(Window, Credits)], now: Window) -> Credits {
         Credits(self.cost_to_outlast(dues, now, now.after(self.step)))
+    }
+
+    /// The price of the renewals that a lock still needs, which is never nothing while it needs any.
+    /// A legal hold has no date, so it always needs the next one.
+    pub fn lock_price(&self, lock: &Lock, rent: Rent) -> Credits {
+        let unpaid = self.paid_to_outlast(lock).0.saturating_sub(rent.paid.0);
+        let renewals = unpaid.div_ceil(self.step).max(lock.legal_hold.into());
+        let price = rent.renewal_price.0.max(1).saturating_mul(renewals.into());
+        // No tenant has this much, and sums of it do not overflow.
+        Credits(price.min(Credits::MAX_SUPPLY.0 + 1))
+    }
+
+    /// The paid time that keeps a version until its retention's date. An upload's is rounded up to a
+    /// day, which its sectors need not last.
+    pub fn paid_to_outlast(&self, lock: &Lock) -> Window {
+        Window(lock.last_window.0.saturating_add(self.day - 1))
     }
 
     /// How far a balance goes. `dues` has the price of renewing the files that are paid for until

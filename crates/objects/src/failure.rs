@@ -24,6 +24,11 @@ pub enum Failure {
          renewed; ask whoever runs the gateway for more"
     )]
     TooLittleToRenew { price: Credits, balance: Credits },
+    #[error(
+        "this lock must set {0} credits aside for renewals, and you have too little left; choose an \
+         earlier date, or ask whoever runs the gateway for more"
+    )]
+    TooLittleToLock(Credits),
     #[error("the gateway has too much in hand; try again")]
     Busy,
     #[error(
@@ -48,7 +53,12 @@ pub enum Failure {
     NoSuchBucket,
     #[error("delete the bucket's files first")]
     BucketNotEmpty,
-    #[error("you have this bucket already, and it was left as it is; set its ACL to open it")]
+    #[error("the bucket has versions that are still locked, although it lists no files")]
+    BucketHasLocks,
+    #[error(
+        "you have this bucket already, and it was left as it is; set its ACL to open it, or its \
+         Object Lock configuration to allow locks"
+    )]
     BucketExists,
     #[error(
         "another tenant of this gateway has published a bucket of this name, so this one cannot \

@@ -8,9 +8,9 @@ use crate::Failure;
 impl From<Failure> for S3Error {
     fn from(failure: Failure) -> Self {
         let code = match &failure {
-            Failure::TooLittleCredit | Failure::TooLittleToRenew { .. } => {
-                S3ErrorCode::AccountProblem
-            }
+            Failure::TooLittleCredit
+            | Failure::TooLittleToRenew { .. }
+            | Failure::TooLittleToLock(_) => S3ErrorCode::AccountProblem,
             Failure::Busy | Failure::Overloaded | Failure::NoRoom | Failure::Crowded { .. } => {
                 S3ErrorCode::SlowDown
             }
@@ -20,7 +20,7 @@ impl From<Failure> for S3Error {
             Failure::WouldOverwrite => S3ErrorCode::AccessDenied,
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::NoSuchBucket => S3ErrorCode::NoSuchBucket,
-            Failure::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
+            Failure::BucketNotEmpty | Failure::BucketHasLocks => S3ErrorCode::BucketNotEmpty,
             Failure::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
             Failure::NameTaken => S3ErrorCode::BucketAlreadyExists,
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,

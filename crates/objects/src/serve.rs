@@ -190,6 +190,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "renewals", window, store.retention => renew_files, store.leadership);
     repeat!(jobs, "paid_files", window, store.retention => keep_paid_files, store.leadership);
     repeat!(jobs, "overdue_files", window, store.retention => keep_overdue_files, store.leadership);
+    repeat!(jobs, "locked_files", window, store.retention => keep_locked_files, store.leadership);
     repeat!(jobs, "doubted_files", window, store.retention => keep_doubted_files, store.leadership);
     repeat!(jobs, "overdue_entries", window, store.retention => keep_overdue_entries, store.leadership);
     repeat!(jobs, "unread_files", window, store.retention => keep_unread_files, store.leadership);

@@ -77,6 +77,12 @@ impl Calendar {
         Self { open, at, window_ms: u64::from(profile.slot_ms) * u64::from(profile.window_slots) }
     }
 
+    /// The first window that cannot close before this time.
+    pub fn window_outlasting(&self, time: UnixTime) -> Window {
+        let windows = time.0.saturating_sub(self.at.0).div_ceil(self.window_ms);
+        Window(self.open.0.saturating_add(windows.try_into().unwrap_or(u32::MAX)))
+    }
+
     /// The earliest that a window can close, which is up to one window before it will. For a window
     /// that has closed, this is an estimate that ignores any outage since.
     pub fn end_of(&self, window: Window) -> UnixTime {

@@ -83,6 +83,9 @@ pub struct Quote {
     pub price: Credits,
     /// What is left to spend.
     pub balance: Credits,
+    /// What its locks have set aside for their renewals. It is not part of the balance.
+    #[serde(default)]
+    pub set_aside: Credits,
     /// What has been charged so far.
     pub spent: Credits,
     /// The size of all that it paid for, earlier versions too.

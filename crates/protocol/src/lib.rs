@@ -14,6 +14,7 @@ mod genesis;
 mod ids;
 mod keys;
 mod lane;
+mod object_lock;
 mod profile;
 mod receipt;
 mod rejection;
@@ -44,6 +45,7 @@ pub use lane::{
     BatchHeader, Chain, ChainHash, Committed, LaneBatch, LaneId, LaneNode, LaneTerms, Locked,
     LockedBatches, MAX_BATCHES_AHEAD, StoredBatch,
 };
+pub use object_lock::{LockPage, LockedVersion, Retention, RetentionMode};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
 pub use rejection::Rejection;

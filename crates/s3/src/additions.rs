@@ -6,6 +6,7 @@
 //! - `POST /?quote` with a list of sizes: what such files would cost, and the tenant's credit.
 //! - `GET /?access-log[&since=TIME]`: the tenant's access log, a line for each request.
 //! - `GET /bucket?ends[&prefix=…&delimiter=…&after=…]`: a listing with the date of each file's end.
+//! - `GET /bucket?locks[&prefix=…&after=…&after-version=…]`: the versions that are locked.
 //! - `GET /bucket?renewal`: whether its files are renewed. `PUT /bucket?renewal=on` or `off`
 //!   switches that, and `POST /bucket?renewal` renews those that are due.
 //! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
@@ -38,6 +39,7 @@ enum Addition {
     Quote,
     AccessLog,
     ListEnds,
+    ListLocks,
     GetRenewal,
     PutRenewal,
     Renew,
@@ -59,6 +61,7 @@ impl Addition {
             (Method::POST, "quote", Self::Quote),
             (Method::GET, "access-log", Self::AccessLog),
             (Method::GET, "ends", Self::ListEnds),
+            (Method::GET, "locks", Self::ListLocks),
             (Method::GET, "renewal", Self::GetRenewal),
             (Method::PUT, "renewal", Self::PutRenewal),
             (Method::POST, "renewal", Self::Renew),
@@ -89,6 +92,7 @@ impl Addition {
             Self::Quote => "Quote",
             Self::AccessLog => "GetAccessLog",
             Self::ListEnds => "ListEnds",
+            Self::ListLocks => "ListLocks",
             Self::GetRenewal => "GetRenewal",
             Self::PutRenewal => "PutRenewal",
             Self::Renew => "Renew",
@@ -138,6 +142,7 @@ impl S3Route for Api {
             Addition::Deletions => serde_json::to_vec(&self.deletion_ids(&request).await?),
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
             Addition::ListEnds => serde_json::to_vec(&self.dated_page(&request).await?),
+            Addition::ListLocks => serde_json::to_vec(&self.lock_page(&request).await?),
             Addition::GetRenewal => serde_json::to_vec(&self.renewal(&request).await?),
             Addition::PutRenewal => serde_json::to_vec(&self.switch_renewal(&request).await?),
             Addition::Renew => serde_json::to_vec(&self.renew(&request).await?),

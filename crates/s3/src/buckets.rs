@@ -2,6 +2,7 @@
 
 use metadata::Kind;
 use metadata::names::Bucket;
+use metadata::settings::Settings;
 use objects::{Failure, Query, Write};
 use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
 use s3s::{S3Result, s3_error};
@@ -18,6 +19,7 @@ impl Api {
         &self,
         bucket: Bucket,
         acl: Option<Acl>,
+        has_locks: bool,
         authority: &Authority,
     ) -> S3Result {
         self.store.accounts.check_authority(authority)?;
@@ -32,8 +34,13 @@ impl Api {
             ));
         }
         // Clients make a bucket before each upload, which must neither open nor close one that exists.
-        if acl == Some(Acl::PublicRead) {
-            return Ok(self.store.writes.make_public_bucket(&bucket, authority).await?);
+        let is_public = acl == Some(Acl::PublicRead);
+        if is_public || has_locks {
+            let settings = |it: &mut Settings| {
+                it.public_acl |= is_public;
+                it.object_lock = it.object_lock.or(has_locks.then(Default::default));
+            };
+            return Ok(self.store.writes.make_bucket_with(&bucket, authority, settings).await?);
         }
         if is_complete && self.store.reads.is_sure_of_bucket(&bucket).await? {
             return Ok(());

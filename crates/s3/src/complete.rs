@@ -75,7 +75,8 @@ impl Api {
 
         let parts = choose(listed, parts)?;
         let scheme = plan.scheme.or_else(|| claimed_crc(request, &parts));
-        let file = assemble(upload, Plan { scheme, ..plan }, &parts);
+        let lock = self.lock_wanted(&name.bucket, plan.lock).await?.starting_now();
+        let file = assemble(upload, Plan { scheme, lock, ..plan }, &parts);
         check_whole(request, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
@@ -164,6 +165,7 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         upload: Some(upload),
         tags: plan.tags,
         depositor: plan.depositor,
+        lock: plan.lock,
     }
 }
 

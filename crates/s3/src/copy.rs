@@ -22,7 +22,7 @@ use super::intake::take_in;
 use super::read::Found;
 use super::request::parse_version;
 use super::visit::{Caller, authority};
-use super::{Api, early, landed, multipart, tags};
+use super::{Api, early, landed, locks, multipart, tags};
 
 /// Both kinds of copy have the same fields in different types.
 macro_rules! source {
@@ -71,7 +71,9 @@ impl Api {
             version: source.version,
             tags: (!retags).then(|| source.file.tags.clone()),
         });
-        let mut file = File { upload: None, depositor: None, ..source.file };
+        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?).await?;
+        let mut file =
+            File { upload: None, depositor: None, lock: lock.starting_now(), ..source.file };
         if retags {
             file.tags = tags::from_header(&request.headers)?;
         }

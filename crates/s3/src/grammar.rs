@@ -11,6 +11,7 @@ use metadata::checksum::Algorithm;
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::headers::{STANDARD, text};
+use super::locks;
 use super::request::{Attempt, parameter, parameters};
 
 /// Names, with spaces between them. One that ends in `*` stands for all that begin so.
@@ -22,8 +23,7 @@ const SIGNING_PARAMETERS: Names = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X
 const INERT: Names = "x-amz-api-version x-amz-user-agent x-amz-security-token x-amz-te \
     x-amz-request-payer x-amz-checksum-mode x-amz-sdk-checksum-algorithm x-amz-storage-class \
     x-amz-optional-object-attributes x-amz-bypass-governance-retention \
-    x-amz-confirm-remove-self-bucket-access x-amz-bucket-object-lock-enabled \
-    x-amz-server-side-encryption-bucket-key-enabled";
+    x-amz-confirm-remove-self-bucket-access x-amz-server-side-encryption-bucket-key-enabled";
 /// All but the first two are for tracing, and come from SDKs and proxies.
 const COMMON_HEADERS: Names = "x-amz-date x-amz-content-sha256 x-amz-cf-* x-amz-request-id \
     x-amz-id-2 x-amz-trace-id x-amz-sdk-invocation-id x-amz-sdk-request x-amz-sdk-retry";
@@ -52,6 +52,8 @@ const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-t
     x-amz-website-redirect-location";
 /// s3cmd makes a copy with most headers of the answer to its HEAD of the source.
 const ECHOED: Names = "x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
+const LOCK: Names =
+    "x-amz-object-lock-mode x-amz-object-lock-retain-until-date x-amz-object-lock-legal-hold";
 const WRITE_CONDITIONS: Names = "if-match if-none-match";
 const READ_CONDITIONS: Names =
     "if-match if-none-match if-modified-since if-unmodified-since if-range";
@@ -63,9 +65,14 @@ const SOURCE: Names = "x-amz-copy-source x-amz-copy-source-if-match \
 fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
     Some(match operation {
         "ListBuckets" => ("prefix max-buckets continuation-token bucket-region", &[]),
-        "CreateBucket" => {
-            ("", &[CHECKSUMS, "x-amz-acl x-amz-object-ownership x-amz-bucket-namespace"])
-        }
+        "CreateBucket" => (
+            "",
+            &[
+                CHECKSUMS,
+                "x-amz-acl x-amz-object-ownership x-amz-bucket-namespace",
+                locks::BUCKET_HEADER,
+            ],
+        ),
         "HeadBucket" | "DeleteBucket" => ("", &[]),
         "GetBucketLocation" => ("location", &[]),
         "GetBucketVersioning" => ("versioning", &[]),
@@ -79,6 +86,8 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "PutBucketCors" => ("cors", &[CHECKSUMS]),
         "GetBucketTagging" | "DeleteBucketTagging" => ("tagging", &[]),
         "PutBucketTagging" => ("tagging", &[CHECKSUMS]),
+        "GetObjectLockConfiguration" => ("object-lock", &[]),
+        "PutObjectLockConfiguration" => ("object-lock", &[CHECKSUMS]),
 
         "ListObjects" => ("prefix delimiter encoding-type max-keys marker", &[]),
         "ListObjectsV2" => (
@@ -103,12 +112,13 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
             "attributes versionId",
             &["x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"],
         ),
-        "PutObject" => ("", &[CHECKSUMS, CHUNKS, NEW_FILE, WRITE_CONDITIONS]),
+        "PutObject" => ("", &[CHECKSUMS, CHUNKS, NEW_FILE, LOCK, WRITE_CONDITIONS]),
         "CopyObject" => (
             "",
             &[
                 SOURCE,
                 NEW_FILE,
+                LOCK,
                 ECHOED,
                 WRITE_CONDITIONS,
                 // No file has annotations, so to copy them and to leave them out are the same.
@@ -123,9 +133,13 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "PutObjectAcl" => ("acl versionId", &[CHECKSUMS, "x-amz-acl"]),
         "GetObjectTagging" | "DeleteObjectTagging" => ("tagging versionId", &[]),
         "PutObjectTagging" => ("tagging versionId", &[CHECKSUMS]),
+        "GetObjectRetention" => ("retention versionId", &[]),
+        "PutObjectRetention" => ("retention versionId", &[CHECKSUMS]),
+        "GetObjectLegalHold" => ("legal-hold versionId", &[]),
+        "PutObjectLegalHold" => ("legal-hold versionId", &[CHECKSUMS]),
 
         "CreateMultipartUpload" => {
-            ("uploads", &[NEW_FILE, ECHOED, "x-amz-checksum-algorithm x-amz-checksum-type"])
+            ("uploads", &[NEW_FILE, LOCK, ECHOED, "x-amz-checksum-algorithm x-amz-checksum-type"])
         }
         "UploadPart" => ("uploadId partNumber", &[CHECKSUMS, CHUNKS, NEW_FILE]),
         "UploadPartCopy" => ("uploadId partNumber", &[SOURCE, NEW_FILE, "x-amz-copy-source-range"]),
@@ -144,6 +158,7 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "RevokeAccessKey" => ("access-keys id", &[]),
         "GetStatement" => ("statement format", &[]),
         "ListEnds" => ("ends prefix delimiter after", &[]),
+        "ListLocks" => ("locks prefix after after-version", &[]),
         "GetRenewal" | "PutRenewal" | "Renew" => ("renewal", &[]),
         "Overview" => ("overview prefix after", &[]),
         _ => return None,
@@ -240,8 +255,9 @@ fn check_header(headers: &HeaderMap, name: &str, is_read: bool) -> S3Result {
     }
     let value = text(headers, name).unwrap_or_default();
     if value.is_empty() {
-        let is_needed = has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-*", name)
-            && !(is_read && has(CACHE_CONDITIONS, name));
+        let is_needed =
+            has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-* x-amz-object-lock-*", name)
+                && !(is_read && has(CACHE_CONDITIONS, name));
         return (!is_needed)
             .then_some(())
             .ok_or_else(|| s3_error!(InvalidArgument, "{name} has no value"));
@@ -267,9 +283,7 @@ fn check_value(name: &str, value: &str) -> S3Result {
             Algorithm::named(value).is_some()
         }
         "x-amz-checksum-type" => has("COMPOSITE FULL_OBJECT", value),
-        "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
-            value.eq_ignore_ascii_case("false")
-        }
+        "x-amz-server-side-encryption-bucket-key-enabled" => value.eq_ignore_ascii_case("false"),
         _ => true,
     };
     is_supported.then_some(()).ok_or_else(|| unsupported_value(name))

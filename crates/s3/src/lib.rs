@@ -27,6 +27,7 @@ mod intake;
 mod lab_page;
 mod layout;
 mod list;
+mod locks;
 mod mend;
 mod multipart;
 mod need;

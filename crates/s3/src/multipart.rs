@@ -15,7 +15,7 @@ use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
 use super::visit::{Caller, authority};
-use super::{Api, list, tags, xml};
+use super::{Api, list, locks, tags, xml};
 
 const MAX_PARTS: i32 = 10_000;
 
@@ -32,7 +32,10 @@ impl Api {
         if depositor.is_some() && self.has_file(&name).await? {
             return Err(Failure::WouldOverwrite.into());
         }
-        let plan = Plan { headers, scheme, tags, depositor, floor: self.store.writes.floor() };
+        let lock = locks::from_headers(&request.headers)?;
+        self.lock_wanted(&name.bucket, lock).await?;
+        let plan =
+            Plan { headers, scheme, tags, depositor, lock, floor: self.store.writes.floor() };
         let id = self.store.writes.begin_upload(name, plan, authority(&request)?).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),

@@ -43,6 +43,7 @@ impl Reach {
             | "GetBucketLocation"
             | "GetBucketVersioning"
             | "GetRenewal"
+            | "GetObjectLockConfiguration"
             | "CreateBucket"
             | "DeleteObjects" => Self::NoFile,
             "ListObjects"
@@ -50,6 +51,7 @@ impl Reach {
             | "ListObjectVersions"
             | "ListMultipartUploads"
             | "ListEnds"
+            | "ListLocks"
             | "Overview" => Self::Prefix,
             _ => Self::Path,
         }
@@ -77,6 +79,10 @@ impl Need {
             | "GetBucketPolicyStatus"
             | "GetBucketTagging"
             | "GetBucketVersioning"
+            | "GetObjectLockConfiguration"
+            | "GetObjectRetention"
+            | "GetObjectLegalHold"
+            | "ListLocks"
             | "GetDeletions"
             | "GetRenewal"
             | "ListEnds"
@@ -93,6 +99,8 @@ impl Need {
             | "DeleteObject"
             | "DeleteObjects"
             | "PutObjectAcl"
+            | "PutObjectRetention"
+            | "PutObjectLegalHold"
             | "PutObjectTagging"
             | "DeleteObjectTagging" => Self::Modify,
             "Quote" => Self::Quote,
@@ -111,6 +119,7 @@ impl Need {
             | "DeleteBucketPolicy"
             | "PutBucketTagging"
             | "DeleteBucketTagging"
+            | "PutObjectLockConfiguration"
             | "PutRenewal"
             | "Renew"
             | "PutBucketVersioning" => Self::Administer,

@@ -11,7 +11,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use super::acl::{self, Acl};
 use super::delete::Target;
 use super::visit::{Caller, authority};
-use super::{Api, body, cors, fixed, list, tags};
+use super::{Api, body, cors, fixed, list, locks, tags};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -30,7 +30,8 @@ impl S3 for Api {
         let bucket = Caller::of(&request.extensions)?.bucket(&request.input.bucket)?;
         let location = Some(format!("/{}", bucket.name));
         let acl = acl::canned(&request.uri, &request.headers);
-        self.make_bucket(bucket, acl, authority(&request)?).await?;
+        let has_locks = locks::is_wanted_for_bucket(&request.headers);
+        self.make_bucket(bucket, acl, has_locks, authority(&request)?).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 
@@ -64,8 +65,17 @@ impl S3 for Api {
         request: S3Request<PutBucketVersioningInput>,
     ) -> Reply<PutBucketVersioningOutput> {
         body::check_xml(&request)?;
-        self.bucket(&request, &request.input.bucket).await?;
-        fixed::check_versioning(&request.input.versioning_configuration)?;
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let wanted = &request.input.versioning_configuration;
+        if wanted.status != fixed::versioning()
+            && self.store.reads.bucket_lock(&bucket, false).await?.is_some()
+        {
+            return Err(s3_error!(
+                InvalidBucketState,
+                "a bucket with Object Lock keeps its versions"
+            ));
+        }
+        fixed::check_versioning(wanted)?;
         Ok(S3Response::new(PutBucketVersioningOutput {}))
     }
 
@@ -361,6 +371,66 @@ impl S3 for Api {
         let version =
             self.retag(name, version_id.as_deref(), Tags::new(), authority(&request)?).await?;
         Ok(S3Response::new(DeleteObjectTaggingOutput { version_id: Some(version.to_string()) }))
+    }
+
+    async fn get_object_lock_configuration(
+        &self,
+        request: S3Request<GetObjectLockConfigurationInput>,
+    ) -> Reply<GetObjectLockConfigurationOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let lock = self.store.reads.settings(&bucket).await?.object_lock;
+        let object_lock_configuration = Some(locks::show_configuration(lock)?);
+        Ok(S3Response::new(GetObjectLockConfigurationOutput { object_lock_configuration }))
+    }
+
+    async fn put_object_lock_configuration(
+        &self,
+        request: S3Request<PutObjectLockConfigurationInput>,
+    ) -> Reply<PutObjectLockConfigurationOutput> {
+        body::check_xml(&request)?;
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let lock = locks::parse_configuration(request.input.object_lock_configuration.as_ref())?;
+        let writes = &self.store.writes;
+        writes
+            .change_settings(&bucket, authority(&request)?, |it| it.object_lock = Some(lock))
+            .await?;
+        Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))
+    }
+
+    async fn get_object_retention(
+        &self,
+        request: S3Request<GetObjectRetentionInput>,
+    ) -> Reply<GetObjectRetentionOutput> {
+        let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
+        let lock = self.lock_to_show(&name, request.input.version_id.as_deref()).await?;
+        Ok(S3Response::new(GetObjectRetentionOutput {
+            retention: Some(locks::show_retention(lock)?),
+        }))
+    }
+
+    async fn put_object_retention(
+        &self,
+        request: S3Request<PutObjectRetentionInput>,
+    ) -> Reply<PutObjectRetentionOutput> {
+        self.put_retention(request).await.map(|()| S3Response::new(Default::default()))
+    }
+
+    async fn get_object_legal_hold(
+        &self,
+        request: S3Request<GetObjectLegalHoldInput>,
+    ) -> Reply<GetObjectLegalHoldOutput> {
+        let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
+        let lock = self.lock_to_show(&name, request.input.version_id.as_deref()).await?;
+        Ok(S3Response::new(GetObjectLegalHoldOutput {
+            legal_hold: Some(locks::show_legal_hold(lock)),
+        }))
+    }
+
+    async fn put_object_legal_hold(
+        &self,
+        request: S3Request<PutObjectLegalHoldInput>,
+    ) -> Reply<PutObjectLegalHoldOutput> {
+        self.put_legal_hold(request).await.map(|()| S3Response::new(Default::default()))
     }
 
     async fn delete_object(

@@ -12,7 +12,7 @@ use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
 use super::visit::Caller;
-use super::{Api, conditions, landed, tags};
+use super::{Api, conditions, landed, locks, tags};
 
 impl Api {
     pub(crate) async fn put(
@@ -51,6 +51,7 @@ impl Api {
         if header("x-amz-checksum-type") == Some("COMPOSITE") {
             return Err(s3_error!(InvalidRequest, "only a file in parts has a composite checksum"));
         }
+        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?).await?;
 
         let stage = || self.store.writes.stage(&name, expected.size_bytes, &caller.authority);
         let staging = match self.stage_despite_slow_uploads(stage).await {
@@ -77,6 +78,7 @@ impl Api {
             upload: None,
             tags,
             depositor,
+            lock: lock.starting_now(),
         };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let flight = self

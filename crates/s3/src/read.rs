@@ -57,6 +57,7 @@ macro_rules! describe {
             unmodified_since: &input.if_unmodified_since,
         };
         let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
+        headers.extend($api.lock_headers(Caller::of(&$request.extensions)?, &found).await?);
         let output = $output {
             e_tag: headers::etag(&found.file.etag),
             expiration: $api

@@ -27,6 +27,11 @@ fn children(parent: &[u8]) -> &'static str {
         b"Grantee" => "ID DisplayName URI EmailAddress",
         b"VersioningConfiguration" => "Status MfaDelete",
         b"CreateBucketConfiguration" => "LocationConstraint",
+        b"ObjectLockConfiguration" => "ObjectLockEnabled Rule",
+        b"Rule" => "DefaultRetention",
+        b"DefaultRetention" => "Mode Days Years",
+        b"Retention" => "Mode RetainUntilDate",
+        b"LegalHold" => "Status",
         _ => "",
     }
 }
@@ -59,7 +64,7 @@ pub(crate) fn check(document: &[u8]) -> S3Result {
                         "the element {name} is not supported here"
                     ));
                 }
-                if matches!(name, b"Size" | b"PartNumber" | b"MaxAgeSeconds") {
+                if matches!(name, b"Size" | b"PartNumber" | b"MaxAgeSeconds" | b"Days" | b"Years") {
                     // `s3s` reads a number up to its first other character.
                     let text = reader.read_text(element.name()).ok();
                     let number =

@@ -3,6 +3,7 @@
 mod charges;
 mod disks;
 mod doubts;
+mod locks;
 mod names;
 mod rebuilding;
 mod reconnecting;

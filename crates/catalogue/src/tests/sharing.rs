@@ -98,6 +98,7 @@ async fn begin_upload(catalogue: &Catalogue) -> Serial {
         tags: Default::default(),
         depositor: None,
         floor: SectorId(0),
+        ..Plan::default()
     };
     catalogue.add_upload(bucket().key("key"), plan).await.unwrap()
 }

@@ -27,6 +27,9 @@ const LENT_TABLE: &str = "
     CREATE TABLE charges (tenant TEXT, month BIGINT, bucket TEXT, files BIGINT, size_bytes BIGINT,
         uploads BIGINT, renewals BIGINT, other BIGINT, refunds BIGINT, changed BIGINT,
         PRIMARY KEY (tenant, month, bucket))";
+const LENT_LOCKS: &str = "CREATE TABLE locks AS SELECT age AS file, key AS state, bucket, key,
+    age AS price, age AS paid, age AS listed_paid, age AS set_aside, age AS doubted
+    FROM objects WHERE FALSE";
 
 /// Works on a database without any of the checks of opening it.
 fn raw<T: Send>(site: &Site, work: impl FnOnce(Db) -> Result<T> + Send) -> T {
@@ -101,7 +104,7 @@ async fn live_in(site: &Site) -> Serial {
         let lend = format!("ALTER TABLE {table} ADD COLUMN {column} {kind}");
         catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
     }
-    catalogue.db.write(|db| db.batch(LENT_TABLE)).await.unwrap();
+    catalogue.db.write(|db| db.batch(LENT_TABLE).and(db.batch(LENT_LOCKS))).await.unwrap();
     let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
@@ -117,9 +120,8 @@ async fn live_in(site: &Site) -> Serial {
         .unwrap();
     catalogue.become_level(run, run).await.unwrap();
     catalogue.begin(Intent { credit: Credits(100), ..intent(run, "flying", "a") }).await.unwrap();
-    let (headers, scheme, tags, floor, depositor) = Default::default();
-    let plan = Plan { headers, scheme, tags, floor, depositor };
-    let upload = catalogue.add_upload(bucket().key("large"), plan).await.unwrap();
+    let upload = catalogue.add_upload(bucket().key("large"), Plan::default()).await.unwrap();
+    raw(site, |db| db.batch("DROP TABLE locks"));
     for (table, column) in LENT_COLUMNS {
         raw(site, |db| db.batch(&format!("ALTER TABLE {table} DROP COLUMN {column}")));
     }

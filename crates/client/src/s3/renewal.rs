@@ -1,6 +1,6 @@
 //! When files end, and their renewal by the gateway.
 
-use protocol::{DatedPage, Renewal};
+use protocol::{DatedPage, LockPage, LockedVersion, Renewal};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{RequestBuilder, Url};
 use rusty_s3::Method;
@@ -25,6 +25,25 @@ impl S3 {
             all.files.extend(page.files);
             all.folders.extend(page.folders);
             all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    /// Every version with this prefix that is locked now, hidden or not.
+    pub async fn locked_versions(
+        &self,
+        bucket: &str,
+        prefix: &str,
+    ) -> Result<Vec<LockedVersion>, S3Error> {
+        let (mut all, mut next) = (Vec::new(), Some((String::new(), 0)));
+        while let Some((key, version)) = next {
+            let version = version.to_string();
+            let query =
+                [("after", &*key), ("after-version", &version), ("locks", ""), ("prefix", prefix)];
+            let json = self.look_up(self.bucket_url(Method::Get, bucket, &query)?).await?;
+            let page: LockPage = serde_json::from_str(&json).map_err(|_| S3Error::Malformed)?;
+            all.extend(page.versions);
+            next = page.next;
         }
         Ok(all)
     }

@@ -32,7 +32,7 @@ pub(crate) struct Balance {
 impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         if self.lab || (self.account.is_none() && !self.signer.has_key()) {
-            let Quote { balance, spent, stored_bytes, outlook, .. } =
+            let Quote { balance, set_aside, spent, stored_bytes, outlook, .. } =
                 self.endpoint.connect()?.account().await?;
             warn_if_credit_is_short(&outlook);
             let [left, paid, price] =
@@ -42,15 +42,18 @@ impl Balance {
                 let period = span(Duration::from_secs(outlook.renewal_s));
                 format!("; at {price} every {period}, that keeps your files until {date}")
             });
+            let locked = (set_aside > Credits::ZERO)
+                .then(|| format!(", and {} set aside for locks", count(set_aside.0, "credit")));
             return out.show(
                 json!({
                     "balance": balance, "spent": spent, "stored_bytes": stored_bytes,
                     "renewal_price": outlook.renewal_price, "renewal_s": outlook.renewal_s,
-                    "reserve": outlook.reserve, "lasts_until": lasts_until,
+                    "reserve": outlook.reserve, "set_aside": set_aside, "lasts_until": lasts_until,
                 }),
                 format_args!(
-                    "{left} left, after {paid} for {}{}",
+                    "{left} left, after {paid} for {}{}{}",
                     size(stored_bytes),
+                    locked.unwrap_or_default(),
                     renewals.unwrap_or_default()
                 ),
             );

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cors::CorsRule;
 pub use self::policy::{Aspect, Policy};
+use crate::lock::BucketLock;
 use crate::names::Tags;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,12 @@ pub struct Settings {
     // not measured. journal/renewal.md explains why files are renewed, but not this switch.
     pub renewal_off: bool,
     pub tags: Tags,
+    /// Set once Object Lock is on, which is for good. Its `Kind` encodes this.
+    // It lets versions be locked. Off by default, as on S3, since a lock ties up credit and cannot
+    // always be undone. Turn it on for files that must survive a stolen key. See
+    // journal/object-lock.md.
+    #[serde(skip)]
+    pub object_lock: Option<BucketLock>,
 }
 
 impl Settings {

@@ -1,5 +1,6 @@
 //! What files cost. The catalogue sets the price aside while a write is in flight.
 
+mod locks;
 mod reserve;
 
 use std::sync::Arc;
@@ -67,12 +68,14 @@ impl Accounts {
     pub(crate) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
         let (new_bytes, naming_bytes) = match (kind, reused) {
             // A renewal sets its own charge, and a part is paid for by its completion.
-            (Kind::Deletion | Kind::Renewal(_) | Kind::Part(_), _) => return Credits::ZERO,
+            (Kind::Deletion | Kind::Renewal(_) | Kind::LockedRenewal(_) | Kind::Part(_), _) => {
+                return Credits::ZERO;
+            }
             (Kind::Bucket | Kind::Settings(_) | Kind::Abort(_), _) => {
                 return self.price_of_bytes(0);
             }
             (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
-            (Kind::Tags { .. }, _) => (0, 0),
+            (Kind::Tags { .. } | Kind::Lock(_), _) => (0, 0),
             (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),
             (Kind::File(file), None) => (file.size_bytes, 0),
         };
@@ -105,10 +108,12 @@ impl Accounts {
     pub async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
         let prices = sizes.iter().map(|&size_bytes| self.file_price(size_bytes).0);
         let used = self.catalogue.usage(tenant.into()).await?;
-        let balance = self.balance(tenant, used)?;
+        let set_aside = self.catalogue.set_aside_for_locks(tenant.into()).await?;
+        let balance = Credits(self.balance(tenant, used)?.0.saturating_sub(set_aside.0));
         Ok(Quote {
             price: Credits(prices.fold(0, u64::saturating_add)),
             balance,
+            set_aside,
             outlook: self.outlook(tenant, balance).await?,
             spent: used.spent,
             stored_bytes: used.bytes,

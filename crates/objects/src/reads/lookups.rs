@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use catalogue::{Basis, Incomplete, Page, Part, Plan, Query, Version};
+use metadata::lock::Lock;
 use metadata::names::{Bucket, Name, Serial};
-use protocol::{Claim, DeletionId, Receipt};
+use protocol::{Claim, DeletionId, LockPage, Receipt};
 
 use super::Reads;
 use crate::failure::Failure;
@@ -65,6 +66,18 @@ impl Reads {
     /// It may be stale or have ended, so it is only for prefetching.
     pub async fn peek_objects(&self, query: Query) -> Result<Page, Failure> {
         Ok(self.catalogue.list_objects(query).await?)
+    }
+
+    pub async fn lock(&self, file: Serial) -> Result<Lock, Failure> {
+        Ok(self.catalogue.lock(file).await?)
+    }
+
+    pub async fn list_locks(
+        &self,
+        prefix: Name,
+        after: (String, Serial),
+    ) -> Result<LockPage, Failure> {
+        Ok(self.catalogue.list_locks(prefix, after).await?)
     }
 
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {

@@ -1,6 +1,7 @@
 //! Reading a bucket's settings.
 
 use catalogue::SettingsEntry;
+use metadata::lock::BucketLock;
 use metadata::names::Bucket;
 use metadata::settings::Settings;
 
@@ -35,13 +36,30 @@ impl Reads {
         }
     }
 
-    /// Doubted settings grant nothing and stop no renewal. They only keep the bucket's public name.
+    /// A bucket's Object Lock, if it is known to be on. One who `needs_default` is refused while a
+    /// sector that has not been read may have changed that.
+    pub async fn bucket_lock(
+        &self,
+        bucket: &Bucket,
+        needs_default: bool,
+    ) -> Result<Option<BucketLock>, Failure> {
+        let incomplete = self.catalogue.incomplete().filter(|_| needs_default);
+        let Some(entry) = self.catalogue.settings(bucket).await? else { return Ok(None) };
+        let is_unsure = incomplete.is_some_and(|it| it.may_supersede(entry.version));
+        match entry.into_settings().object_lock {
+            Some(_) if is_unsure => Err(Failure::Incomplete),
+            lock => Ok(lock),
+        }
+    }
+
+    /// Doubted settings grant nothing and stop no renewal. They only keep the bucket's public name,
+    /// and its Object Lock.
     pub(crate) fn in_force(&self, entry: SettingsEntry) -> Settings {
         if !self.catalogue.doubts_settings(&entry) {
             return entry.into_settings();
         }
-        let holds_public_name = entry.into_settings().holds_public_name;
-        Settings { holds_public_name, ..Settings::default() }
+        let Settings { holds_public_name, object_lock, .. } = entry.into_settings();
+        Settings { holds_public_name, object_lock, ..Settings::default() }
     }
 
     /// It fails whenever the bucket may have been closed without the catalogue's knowing: while a

@@ -3,6 +3,7 @@
 
 mod entries;
 mod keeping;
+mod locks;
 mod refresh;
 mod renewal;
 mod rescue;

@@ -34,7 +34,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What renewals have brought in and cost.
 pub(super) struct RenewalMetrics {
-    charged: Counter,
+    pub(super) charged: Counter,
     paid: Counter,
     lapsed: Counter,
 }
@@ -53,11 +53,13 @@ impl Retention {
         if refund > Credits::ZERO {
             tracing::warn!(%refund, "the records of some renewals are lost, so they are made anew");
         }
+        // A bucket has one renewal in flight at a time, so the two kinds take turns.
+        let locked = self.renew_locked_files(now).await;
         let buckets = self.catalogue.buckets_due_by(self.schedule.due_by(now)).await?;
         let each = stream::iter(buckets).map(|bucket| Box::pin(self.renew_or_lapse(bucket, now)));
         let outcomes: Vec<_> = each.buffer_unordered(BUCKETS_AT_ONCE).collect().await;
         self.catalogue.forget_renewals(now, self.schedule.forgiven_until(now)).await?;
-        outcomes.into_iter().collect()
+        outcomes.into_iter().chain([locked]).collect()
     }
 
     /// Renews the files that are due in a bucket, even if it has renewal off. It changes nothing
@@ -87,6 +89,8 @@ impl Retention {
         // A renewal that lands between the two looks then makes the price too low, and not too high.
         let used = self.catalogue.usage(bucket.tenant.clone()).await?;
         let balance = self.accounts.balance(&bucket.tenant, used)?;
+        let set_aside = self.catalogue.set_aside_for_locks(bucket.tenant.clone()).await?;
+        let balance = Credits(balance.0.saturating_sub(set_aside.0));
         let mut totals = self.catalogue.due_totals(bucket.tenant.clone()).await?;
         totals.retain(|it| it.bucket == bucket.name && it.paid <= self.schedule.due_by(now));
         Ok((totals.iter().map(|it| it.price).sum(), balance))

@@ -192,7 +192,7 @@ impl Pass<'_> {
         }
         match Metadata::of(&claim.entry.label).map_err(CatalogueError::from)?.kind {
             Kind::File(_) => return self.rescue_file(version, claim).await,
-            Kind::Tags { .. } => {
+            Kind::Tags { .. } | Kind::Lock(_) => {
                 retention.refresh_tag_entry(version, retention.resave_horizon().await?).await?
             }
             kind @ (Kind::Deletion | Kind::Bucket | Kind::Settings(_)) => {
@@ -202,7 +202,7 @@ impl Pass<'_> {
                 }
             }
             // A lost renewal is made anew, and a completion checks its parts for itself.
-            Kind::Renewal(_) | Kind::Part(_) | Kind::Abort(_) => {}
+            Kind::Renewal(_) | Kind::LockedRenewal(_) | Kind::Part(_) | Kind::Abort(_) => {}
         }
         Ok(Outcome::Settled)
     }

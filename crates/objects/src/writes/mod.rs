@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::{Archive, Draft, Holdup, SaveError, Writer};
-use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint};
+use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint, lock_slot};
 use fair::Permit;
 use futures::TryStreamExt;
 use metadata::names::{Name, Serial};
@@ -72,6 +72,8 @@ struct Priced {
     content: Content,
     /// The pieces that a copy shares with its source, or a resent file with its first sending.
     reused: Option<Vec<Draft>>,
+    /// The part of the intent's charge that its lock sets aside, and that is not spent yet.
+    set_aside: Credits,
     place: Permit,
 }
 
@@ -208,11 +210,11 @@ impl Writes {
 
     async fn price(&self, write: Write, authority: Authority) -> Result<Priced, Failure> {
         let fingerprint = write.fingerprint();
-        let Write { name, kind, content, mut condition, basis } = write;
+        let Write { name, mut kind, content, mut condition, basis } = write;
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
         let mut unheard =
             self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
-        if condition.is_some() {
+        if !matches!(condition, None | Some(Condition::Lock(_))) {
             self.reads.check_current(&name).await?;
             // The condition is not to be judged against a file whose term is over.
             Box::pin(self.reads.version(&name, None)).await?;
@@ -245,8 +247,14 @@ impl Writes {
         let charge = match condition {
             // A tenant with no credit must still be able to close a bucket.
             Some(Condition::Settings(change)) if change.closes => Credits::ZERO,
+            Some(Condition::Lock(change)) if change.releases => Credits::ZERO,
             _ => self.accounts.charge(&name, &kind, reused.as_deref()),
         };
+        let (set_aside, retags) = match condition {
+            Some(Condition::Lock(change)) => (change.set_aside, Some(lock_slot(change.file))),
+            _ => (self.accounts.price_lock(&mut kind)?, kind.retagged()),
+        };
+        let charge = charge + set_aside;
         let credit = match kind {
             // Switching renewal off is one way to free the reserve.
             Kind::Settings(_) => self.roster.now()?.credit_of(&name.bucket.tenant),
@@ -261,7 +269,7 @@ impl Writes {
             adds_file: kind.file().is_some(),
             deletes_bucket: kind == Kind::Deletion && name.key.is_empty(),
             makes_bucket: kind == Kind::Bucket,
-            retags: kind.retagged(),
+            retags,
             charge,
             advance: kind.part().map_or(Credits::ZERO, |part| self.accounts.part_price(&part)),
             credit,
@@ -271,7 +279,7 @@ impl Writes {
             condition,
             basis,
         };
-        Ok(Priced { intent, authority, kind, content, reused, place })
+        Ok(Priced { intent, authority, kind, content, reused, set_aside, place })
     }
 
     /// A client retries at another gateway mostly because the first has died. If the first attempt
@@ -338,18 +346,23 @@ impl Writes {
             Turn::BucketContended => Err(Failure::Busy),
             Turn::NoSuchBucket => Err(Failure::NoSuchBucket),
             Turn::BucketNotEmpty => Err(Failure::BucketNotEmpty),
+            Turn::BucketHasLocks => Err(Failure::BucketHasLocks),
             Turn::NoSuchKey => Err(Failure::NoSuchKey),
             Turn::NoSuchUpload => Err(Failure::NoSuchUpload),
             Turn::ConditionFailed => Err(Failure::ConditionFailed),
             Turn::WouldOverwrite => Err(Failure::WouldOverwrite),
+            Turn::TooLittleCredit if write.set_aside > Credits::ZERO => {
+                Err(Failure::TooLittleToLock(write.set_aside))
+            }
             Turn::TooLittleCredit => Err(Failure::TooLittleCredit),
         };
         completion.send_replace(Some(outcome));
     }
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
-        let Priced { intent, authority, kind, mut content, reused, place } = write;
+        let Priced { intent, authority, kind, mut content, reused, set_aside, place } = write;
         let Intent { name, charge, upload, part, .. } = intent;
+        let charge = charge - set_aside;
         // Packing can take minutes. A later time would have `sync` skip an edit made meanwhile.
         let modified_ms = now_ms();
         let mut queued = content.take_place();

@@ -30,13 +30,15 @@ impl Writes {
         self.write_settings(bucket, authority, true, change).await
     }
 
-    /// Makes a bucket that is open from its first moment. One that exists must be open already.
-    pub async fn make_public_bucket(
+    /// Makes a bucket that has these settings from its first moment. One that exists must have them
+    /// already.
+    pub async fn make_bucket_with(
         self: &Arc<Self>,
         bucket: &Bucket,
         authority: &Authority,
+        settings: impl Fn(&mut Settings),
     ) -> Result<(), Failure> {
-        self.write_settings(bucket, authority, false, |settings| settings.public_acl = true).await
+        self.write_settings(bucket, authority, false, settings).await
     }
 
     /// Waits until no write that came before can change a bucket's settings.

@@ -27,7 +27,7 @@ pub(super) use self::anonymous::AnonymousLimits;
 pub(super) use self::keys::KeyEdits;
 pub(super) use self::refusals::Refusals;
 use super::body::Progress;
-use super::{Api, acl, documents, grammar, headers};
+use super::{Api, acl, documents, grammar, headers, locks};
 use crate::need::{Need, Reach};
 use crate::request::{Attempt, Sent, parameter};
 use crate::visit::{Caller, Visit};
@@ -145,7 +145,7 @@ impl Attempt<'_> {
         caller.check_covers(&bucket.name, &name)
     }
 
-    /// Two kinds of upload do more than add something.
+    /// Some uploads do more than add something.
     fn need(&self) -> Option<Need> {
         let need = Need::of(self.operation)?;
         let opens_bucket = self.operation == "CreateBucket"
@@ -153,9 +153,13 @@ impl Attempt<'_> {
         // A condition on an ETag tells whether a guess at a file's contents is right.
         let tests_etag = self.headers.contains_key("if-match")
             || self.headers.get_all("if-none-match").iter().any(|etag| etag != "*");
+        // A lock ties up credit for as long as its sender likes.
+        let locks_file = locks::FILE_HEADERS.iter().any(|name| self.headers.contains_key(*name));
         Some(match need {
-            Need::Upload if opens_bucket => Need::Administer,
-            Need::Upload if tests_etag => Need::Modify,
+            Need::Upload if opens_bucket || locks::is_wanted_for_bucket(self.headers) => {
+                Need::Administer
+            }
+            Need::Upload if tests_etag || locks_file => Need::Modify,
             need => need,
         })
     }

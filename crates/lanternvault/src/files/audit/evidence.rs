@@ -135,6 +135,7 @@ impl Auditor {
             file.end_date = file.end_window.and_then(date);
             file.last_proven_date = file.last_proven_window.and_then(date);
         }
+        let hidden_locks = super::locks::add_to(&mut files, &self.s3, place).await;
         Report {
             url: place.to_string(),
             made: Timestamp::now(),
@@ -147,6 +148,7 @@ impl Auditor {
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
             unsealed_files: files.iter().filter(|file| file.is_masked()).count(),
             files,
+            hidden_locks,
             sectors,
             certificates,
         }

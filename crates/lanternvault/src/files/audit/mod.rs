@@ -2,6 +2,7 @@
 //! network's key checks those, and the verifiers say how the replicas stand.
 
 mod evidence;
+mod locks;
 mod page;
 mod report;
 mod terms;

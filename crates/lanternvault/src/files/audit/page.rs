@@ -50,6 +50,15 @@ pub(super) fn of(report: &Report) -> String {
                 tr { @for head in ["File", "Result", "Kept by", "Regions", "Latest proof", "Repairs", "Kept until", "Renewal"] { th { (head) } } }
                 @for file in &report.files { (row(file)) }
             }
+            @match report.hidden_locks.as_deref() {
+                None => p { "The gateway did not say which versions are locked." },
+                Some([]) => {},
+                Some(hidden) => {
+                    h2 { "Locked versions that were overwritten or deleted" }
+                    p { "The gateway says that it keeps these. They were not audited." }
+                    ul { @for it in hidden { li { (it.url) ", version " code { (it.version) } ". " (it.lock) "." } } }
+                },
+            }
             (explanation(report))
         }
     } };
@@ -79,7 +88,7 @@ fn explanation(report: &Report) -> Markup {
             dt { "Renewal" }
             dd {
                 "How long the lab itself has paid for, and whether it will pay again. This is the word of its gateway,
-                the service through which it saves files."
+                the service through which it saves files. The gateway renews a locked file until the lock ends, even if someone deletes it."
             }
         }
         h2 { "How to check it yourself" }
@@ -91,7 +100,7 @@ fn explanation(report: &Report) -> Markup {
     }
 }
 
-fn day(time: Timestamp) -> String {
+pub(super) fn day(time: Timestamp) -> String {
     time.strftime("%-d %B %Y").to_string()
 }
 
@@ -137,6 +146,7 @@ fn row(file: &Finding) -> Markup {
         td {
             @if let Some(date) = file.paid_until { "Paid until " (day(date)) br; }
             (file.renewal.words())
+            @if let Some(lock) = &file.lock { br; (lock) }
         }
     } }
 }

@@ -7,6 +7,7 @@ use protocol::calls::report::{Custody, Keeper};
 use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Sha256, Window};
 use serde::Serialize;
 
+use super::locks::{HiddenLock, Lock};
 use crate::files::keyless::{Certificates, FileProof};
 
 #[derive(Serialize)]
@@ -27,6 +28,8 @@ pub(super) struct Report {
     /// Files that some node still keeps masked. That fails no audit, since an overdue seal is a fault.
     pub(super) unsealed_files: usize,
     pub(super) files: Vec<Finding>,
+    /// `None` if the gateway did not say which versions are locked.
+    pub(super) hidden_locks: Option<Vec<HiddenLock>>,
     /// All that the files lie in, but for those whose term is over.
     pub(super) sectors: BTreeMap<SectorId, Custody>,
     /// With each file's proof, these make the report a keyless receipt that `verify` checks.
@@ -76,6 +79,7 @@ pub(super) struct Finding {
     /// When the gateway will end it, unless it is renewed first. Its sectors may last longer.
     pub(super) paid_until: Option<Timestamp>,
     pub(super) renewal: Renewal,
+    pub(super) lock: Option<Lock>,
 }
 
 /// Whether the gateway says that it will renew a file.
@@ -86,6 +90,7 @@ pub(super) enum Renewal {
     Off,
     ShortOfCredit,
     Unlisted,
+    Locked,
     #[default]
     Unknown,
 }
@@ -97,6 +102,7 @@ impl Renewal {
             Self::Off => "Will not be renewed: renewal is off",
             Self::ShortOfCredit => "May not be renewed: the lab's credit is short",
             Self::Unlisted => "Will not be renewed: the gateway does not list it",
+            Self::Locked => "Renewed while it is locked, even if it is deleted",
             Self::Unknown => "The gateway did not say whether it renews it",
         }
     }

@@ -1,0 +1,143 @@
+//! Locked versions. A lock comes with its file, or in a later entry, and the newest counts.
+//!
+//! While a lock outlasts its version's paid time, the version's row in `dues` is under the negative
+//! of its bucket's id. So nothing that stops ordinary renewals applies to it. The price of the
+//! renewals that the lock still needs is part of its tenant's `reserved` credit.
+
+mod recording;
+mod renewing;
+
+use std::sync::atomic::Ordering;
+
+use metadata::lock::{Lock, LockRecord};
+use metadata::names::{Name, Serial};
+use metadata::now_ms;
+use protocol::{Credits, LockPage, LockedVersion, Window};
+
+pub(crate) use self::recording::{add_files, doubt, forget, forget_orphans, record, settle};
+pub use self::renewing::LockedDue;
+use super::sql::{Db, Row, all, exists, first};
+use super::{Catalogue, PAGE_ITEMS, Result, Turn, Version, buckets, versions};
+
+/// What a new entry with a lock rests on, and what it needs.
+#[derive(Debug, Clone, Copy)]
+pub struct LockChange {
+    pub file: Serial,
+    /// The entry that set the lock which it was made from. That may be the file's own.
+    pub replaces: Serial,
+    /// How much more credit it sets aside.
+    pub set_aside: Credits,
+    /// Whether it only removes a hold or a retention, which is free.
+    pub releases: bool,
+}
+
+/// Entries that change a lock are ordered and saved again as tag entries are. This stands in for
+/// their file, so that they replace no tags.
+pub fn lock_slot(file: Serial) -> Serial {
+    Serial(-file.0)
+}
+
+impl Catalogue {
+    pub async fn lock(&self, file: Serial) -> Result<Lock> {
+        if !self.has_table_of_locks().await? {
+            return Ok(Lock::default());
+        }
+        self.db.read(move |db| Ok(newest(db, file)?.1)).await
+    }
+
+    /// A version's lock and paid time, and the entry that set that lock.
+    pub async fn lock_record(&self, version: &Version) -> Result<(Serial, LockRecord)> {
+        let (file, ends, name) = (version.id, version.ends, Name::of(&version.claim.entry.label));
+        let is_sure = self.first_in_doubt(vec![file]).await?.is_none();
+        let read = move |db: Db| {
+            let (set_by, lock) = newest(db, file)?;
+            let sql = "SELECT paid FROM dues WHERE version = ?1
+                       UNION ALL SELECT paid FROM locks WHERE file = ?1";
+            let paid = all(db, sql, (file.0,), |row| row.get::<Window>(0))?.into_iter().max();
+            let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
+            let was_listed = is_sure && versions::newest(db, key)?.is_some_and(|it| it.0 == file);
+            // A hidden version's paid time is forgotten, but it costs nothing while its sectors last.
+            Ok((set_by, LockRecord { file, lock, paid: paid.unwrap_or(ends), was_listed }))
+        };
+        self.db.read(read).await
+    }
+
+    /// The credit that a tenant's locks have set aside.
+    pub async fn set_aside_for_locks(&self, tenant: String) -> Result<Credits> {
+        let sql = "SELECT reserved - (SELECT CAST(coalesce(sum(charge), 0) AS BIGINT)
+                                      FROM intents WHERE tenant = ?1)
+                   FROM usage WHERE tenant = ?1";
+        let found = self.db.read(move |db| first(db, sql, (&tenant,), |row| row.get(0))).await?;
+        Ok(Credits(found.unwrap_or(0)))
+    }
+
+    /// The versions with this prefix that are locked now, from after this key and version.
+    pub async fn list_locks(&self, prefix: Name, after: (String, Serial)) -> Result<LockPage> {
+        self.check_settled(&prefix.bucket, None).await?;
+        if !self.has_table_of_locks().await? {
+            return Ok(LockPage::default());
+        }
+        let (key, file) = after.max((prefix.key.clone(), Serial(0)));
+        let read = move |db: Db| {
+            // No key has that byte, since keys are UTF-8.
+            let end = [prefix.key.as_bytes(), &[0xff]].concat();
+            let bucket = buckets::id(db, &prefix.bucket)?;
+            let params = (bucket, key.as_bytes(), file.0, &end[..], PAGE_ITEMS as u64);
+            all(db, PAGE, params, |row| {
+                let key = String::from_utf8_lossy(&row.get::<Vec<u8>>(0)?).into_owned();
+                Ok((key, row.get::<u64>(1)?, row.decode::<Lock>(2)?))
+            })
+        };
+        let (rows, now_ms) = (self.db.read(read).await?, now_ms());
+        let next = rows.get(PAGE_ITEMS - 1).map(|(key, version, _)| (key.clone(), *version));
+        let versions = rows.into_iter().filter(|(_, _, lock)| lock.until_ms() > now_ms).map(
+            |(key, version, Lock { retention, legal_hold, .. })| LockedVersion {
+                key,
+                version,
+                retention,
+                legal_hold,
+            },
+        );
+        Ok(LockPage { versions: versions.collect(), next })
+    }
+
+    /// A read-only gateway may be serving a catalogue that has not been migrated.
+    pub(crate) async fn has_table_of_locks(&self) -> Result<bool> {
+        if !self.is_migrated.load(Ordering::Relaxed) && !self.needs_migration().await? {
+            self.is_migrated.store(true, Ordering::Relaxed);
+        }
+        Ok(self.is_migrated.load(Ordering::Relaxed))
+    }
+}
+
+pub(crate) const PAGE: &str = "SELECT key, file, state FROM locks
+    WHERE bucket = ?1 AND (key, file) > (?2, ?3) AND key < ?4 ORDER BY key, file LIMIT ?5";
+
+/// Whether a change may go ahead, given that no other change to the same lock is in flight.
+pub(crate) fn judge(db: Db, change: LockChange) -> Result<Turn> {
+    let is_current = newest(db, change.file)?.0 == change.replaces;
+    Ok(if is_current { Turn::Go } else { Turn::Contended })
+}
+
+pub(crate) fn any_in_force(db: Db, bucket: i64) -> Result<bool> {
+    let sql = "SELECT 1 FROM locks WHERE bucket = ?1 AND until_ms > ?2 ORDER BY until_ms LIMIT 1";
+    exists(db, sql, (bucket, now_ms()))
+}
+
+/// The first of these versions that [`doubt`] has marked.
+pub(crate) fn first_in_doubt(db: Db, versions: &[Serial]) -> Result<Option<Serial>> {
+    if exists(db, "SELECT 1 FROM locks WHERE doubted = 1 LIMIT 1", ())? {
+        for &version in versions {
+            if exists(db, "SELECT 1 FROM locks WHERE file = ?1 AND doubted = 1", (version.0,))? {
+                return Ok(Some(version));
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn newest(db: Db, file: Serial) -> Result<(Serial, Lock)> {
+    let sql = "SELECT set_by, state FROM locks WHERE file = ?1";
+    let found = first(db, sql, (file.0,), |row: &Row| Ok((Serial(row.get(0)?), row.decode(1)?)))?;
+    Ok(found.unwrap_or((file, Lock::default())))
+}

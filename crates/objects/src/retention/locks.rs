@@ -1,0 +1,170 @@
+//! Setting locks, and renewing the versions that they keep.
+//!
+//! These renewals ask neither the bucket's settings nor the tenant's balance, since their price was
+//! set aside with the lock. Each repeats the lock in its entry, which outlasts the time that it pays
+//! for. So a rebuild finds a lock for as long as its version is paid for, even if no gateway ran.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use catalogue::{Condition, Due, Intent, LockChange, LockedDue, lock_slot};
+use futures::{StreamExt, stream};
+use metadata::lock::{Lock, LockRecord};
+use metadata::names::{Bucket, Name, Serial};
+use metadata::{Kind, Metadata, Rent, now_ms};
+use protocol::{Credits, Window};
+use tenants::Authority;
+
+use super::Retention;
+use super::renewal::BUCKETS_AT_ONCE;
+use crate::failure::Failure;
+use crate::writes::{Contention, Write};
+
+impl Retention {
+    /// Changes a version's lock. Concurrent changes, at any gateways, take effect one after the other,
+    /// so `change` may be called more than once.
+    pub async fn change_lock<E: From<Failure>>(
+        &self,
+        (name, file): (&Name, Serial),
+        authority: &Authority,
+        change: impl Fn(Lock) -> Result<Lock, E>,
+    ) -> Result<(), E> {
+        let contention = Contention::begin();
+        loop {
+            match Box::pin(self.try_to_change_lock((name, file), authority, &change)).await {
+                Err(Failure::Contended) => {}
+                outcome => return outcome?,
+            }
+            contention.pause().await?;
+        }
+    }
+
+    async fn try_to_change_lock<E>(
+        &self,
+        (name, file): (&Name, Serial),
+        authority: &Authority,
+        change: impl Fn(Lock) -> Result<Lock, E>,
+    ) -> Result<Result<(), E>, Failure> {
+        self.writes.check_level()?;
+        // This look comes first, so that a change which lands meanwhile shows in the next.
+        if self.catalogue.is_being_retagged(name, lock_slot(file)).await? {
+            return Err(Failure::Contended);
+        }
+        let incomplete = self.catalogue.incomplete();
+        let version = self.reads.version(name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
+        let price = version.metadata.rent.ok_or(Failure::NoSuchKey)?.renewal_price;
+        let (replaces, old) = self.catalogue.lock_record(&version).await?;
+        // An unread sector may hold a stricter lock, which this would replace.
+        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(replaces)) {
+            return Err(Failure::Incomplete);
+        }
+        let mut lock = match change(old.lock) {
+            Ok(lock) if lock != old.lock => lock,
+            unchanged => return Ok(unchanged.map(drop)),
+        };
+        if lock.retention != old.lock.retention {
+            lock = self.accounts.dated(Lock { is_default: false, ..lock })?;
+        }
+
+        let now = self.leadership.window();
+        let paid = old.paid.max(self.schedule.forgiven_until(now));
+        let [before, after] = [(old.lock, old.paid), (lock, paid)].map(|(lock, paid)| {
+            self.schedule.lock_price(&lock, Rent { paid, renewal_price: price })
+        });
+        let set_aside = Credits(after.0.saturating_sub(before.0));
+        let releases = (old.lock.legal_hold && !lock.legal_hold)
+            || (old.lock.retention.is_some() && lock.retention.is_none());
+        // The version must not end before the job that renews it next runs.
+        let soon = self.schedule.overdue_by(now);
+        if !releases && version.ends <= soon {
+            self.accounts.check_credit(&name.bucket.tenant, set_aside).await?;
+            let goal = (Due { version: file, price, paid }, soon.after(1));
+            if self.keep_files(vec![goal]).await?.is_empty() {
+                return Err(Failure::Contended);
+            }
+        }
+
+        let change = LockChange { file, replaces, set_aside, releases };
+        let write = Write::bare(name.clone(), Kind::Lock(LockRecord { lock, paid, ..old }));
+        let write = Write { condition: Some(Condition::Lock(change)), ..write };
+        match self.writes.write(write, authority).await?.outcome().await {
+            Some(outcome) => outcome.map(|_| Ok(())),
+            // The gateway is stopping, and nothing may be said.
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Renews and charges for every locked version that is due.
+    pub(super) async fn renew_locked_files(self: &Arc<Self>, now: Window) -> Result<(), Failure> {
+        let buckets = self.catalogue.buckets_with_locks_due_by(self.schedule.due_by(now)).await?;
+        let each = stream::iter(buckets).map(|it| Box::pin(self.renew_locks_in(it, now)));
+        each.buffer_unordered(BUCKETS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    async fn renew_locks_in(&self, bucket: Bucket, now: Window) -> Result<(), Failure> {
+        let (name, times) = (Name::of_renewals(&bucket), (now, self.schedule.due_by(now)));
+        loop {
+            // A tenant that fills its own queue must not keep its locks from being renewed.
+            let place = self.writes.permit("")?;
+            let intent = Intent::bare(self.run, name.clone(), Credits::ZERO, self.recovery.floor());
+            let begun = self.catalogue.begin_locked_renewal(bucket.clone(), times, intent).await?;
+            let Some((version, files)) = begun else { return Ok(()) };
+            let renewed = Box::pin(self.renew_locks((name.clone(), version), &files, now)).await;
+            if !matches!(renewed, Ok(true)) {
+                self.writes.withdraw(version, place).await;
+            }
+            // Versions that seem to have ended, and cannot be forgotten yet, would come up again.
+            if !renewed? && !files.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Renews the sectors, and then saves the entry that charges for them, if any version lasts.
+    async fn renew_locks(
+        &self,
+        (name, version): (Name, Serial),
+        files: &[LockedDue],
+        now: Window,
+    ) -> Result<bool, Failure> {
+        let goals = files.iter().map(
+            |&LockedDue { record: LockRecord { file, paid, .. }, price, .. }| {
+                (Due { version: file, price, paid }, self.schedule.renewed(paid, now))
+            },
+        );
+        let kept = self.keep_files(goals.collect()).await?;
+        if kept.is_empty() {
+            return Ok(false);
+        }
+        let charge: Credits = kept.iter().map(|(file, _)| file.price).sum();
+        let paid = BTreeMap::from_iter(kept.into_iter().map(|(file, paid)| (file.version, paid)));
+        let records = files.iter().filter_map(|it| {
+            Some((it.set_by, LockRecord { paid: *paid.get(&it.record.file)?, ..it.record }))
+        });
+        let kind = Kind::LockedRenewal(records.collect());
+        let (tenant, bucket) = (&name.bucket.tenant, &name.key);
+        tracing::info!(tenant, bucket, files = paid.len(), %charge, "renewing locked versions");
+        let entry = Metadata { modified_ms: now_ms(), charge, kind, rent: None };
+        self.writes.save_entry(entry.into_label(name, version), None).await?;
+        self.renewals.charged.inc_by(charge.0);
+        Ok(true)
+    }
+
+    /// Renews the sectors of overdue locked versions, whatever keeps their charge from being saved.
+    pub(crate) async fn keep_locked_files(&self) -> Result<(), Failure> {
+        let now = self.network.time().await?.window;
+        let (overdue_by, mut outcome) = (self.schedule.overdue_by(now), Ok(()));
+        for bucket in self.catalogue.buckets_with_locks_due_by(overdue_by).await? {
+            let mut after = None;
+            while self.leadership.is_leader() {
+                let files =
+                    self.catalogue.locks_ending_by(bucket.clone(), overdue_by, after).await?;
+                let Some(&last) = files.last() else { break };
+                let goals = files.into_iter().map(|it| (it, self.schedule.renewed(it.paid, now)));
+                outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
+                after = Some(last);
+            }
+        }
+        outcome
+    }
+}
