@@ -239,3 +239,5 @@ These are fixed, or went with the code that had them:
 - [What a byte costs a gateway, and why folders were slow](large-files-and-copies.md)
 - [Refusing uploads by their expected wait](overload.md)
 - [The gateway's side of lanes](lanes-at-the-gateway.md)
+- [Object Lock: keeping a version whatever a stolen key does](object-lock.md)
+- [SSE-C: files that only a lab's own key opens](customer-keys.md)

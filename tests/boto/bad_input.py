@@ -75,7 +75,7 @@ class BadInput(Lab):
         self.refused("NotImplemented", self.put, "f", ACL="public-read")
         self.refused("InvalidRequest", self.put, "f", ObjectLockLegalHoldStatus="ON")
         self.refused("AccessDenied", self.put, "f", ExpectedBucketOwner="another")
-        for cipher in ["AES256", "aws:kms"]:
+        for cipher in ["aws:kms", "aws:kms:dsse"]:
             self.refused("NotImplemented", self.put, "f", ServerSideEncryption=cipher)
         locked = f"{self.path}?x-amz-object-lock-mode=COMPLIANCE"
         self.assertEqual(send("PUT", locked, signed("PUT", locked)), (501, "NotImplemented"))

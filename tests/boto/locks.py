@@ -171,7 +171,9 @@ class Locks(Lab):
         for period in [{"Days": 0}, {"Years": -1}, {"Years": 101}]:
             self.refused("InvalidRetentionPeriod", self.set_default, Mode="COMPLIANCE", **period)
         self.refused("MalformedXML", self.call, "put_object_lock_configuration", ObjectLockConfiguration={})
-        self.refused("InvalidBucketState", self.call, "put_bucket_versioning", VersioningConfiguration={"Status": "Suspended"})
+        self.refused(
+            "InvalidBucketState", self.call, "put_bucket_versioning", VersioningConfiguration={"Status": "Suspended"}
+        )
         self.assertEqual(self.ask("PUT", path, {"x-amz-object-lock-legal-hold": ""})[0], 400)
         self.assertEqual(self.ask("PUT", f"{path}?retention=")[0], 400)
         self.assertEqual((self.call("head_object", "f")["VersionId"], self.shown("f")), (version, {}))

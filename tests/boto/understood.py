@@ -19,7 +19,7 @@ SUPPORTED = re.compile(
     r"|(Get|Put|Delete)(Bucket(Cors|Policy|Tagging)|Object|ObjectTagging)|(Head|Copy)Object|DeleteObjects"
     r"|(Get|Put)ObjectAcl|GetObjectAttributes|List(Buckets|Objects|ObjectsV2|ObjectVersions|MultipartUploads|Parts)"
     r"|(Create|Complete|Abort)MultipartUpload|UploadPart|UploadPartCopy"
-    r"|(Get|Put)Object(LockConfiguration|Retention|LegalHold)"
+    r"|(Get|Put)Object(LockConfiguration|Retention|LegalHold)|(Get|Put|Delete)BucketEncryption"
 )
 REFUSED = (501, "NotImplemented")
 

@@ -20,6 +20,7 @@ mod devnet;
 mod disks;
 mod divergence;
 mod emergency;
+mod encryption;
 mod endings;
 mod folders;
 mod freshness;

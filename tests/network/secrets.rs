@@ -13,7 +13,7 @@ use crate::damage::three_nodes;
 /// Enough to be no accident, and whole in base64.
 const TELLTALE_BYTES: usize = 15;
 
-fn files(rig: &Rig) -> impl Iterator<Item = PathBuf> {
+pub(crate) fn files(rig: &Rig) -> impl Iterator<Item = PathBuf> {
     let entries = WalkDir::new(rig.path("")).into_iter().flatten();
     entries.filter(|entry| entry.file_type().is_file()).map(walkdir::DirEntry::into_path)
 }
@@ -26,7 +26,7 @@ fn others_may_read(rig: &Rig, file: &Path) -> bool {
 }
 
 /// The ways in which a program is likely to write out the start of some bytes.
-fn spellings(secret: &[u8]) -> [Vec<u8>; 6] {
+pub(crate) fn spellings(secret: &[u8]) -> [Vec<u8>; 6] {
     let start = &secret[..TELLTALE_BYTES];
     let list = format!("{start:?}").trim_matches(['[', ']']).to_owned();
     let [hex, upper, base64] =

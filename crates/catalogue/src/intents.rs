@@ -539,7 +539,11 @@ impl Intent {
 }
 
 /// What a write and its retry have in common: their metadata, and the checksum of each part.
-pub fn fingerprint(kind: &Kind, parts: Vec<Checksum>) -> blake3::Hash {
+pub fn fingerprint(kind: &Kind, mut parts: Vec<Checksum>) -> blake3::Hash {
+    // Each sending of such a file has other ciphertext, and its ETag stands for its bytes.
+    if kind.file().is_some_and(|file| !file.encryption.is_empty()) {
+        parts.clear();
+    }
     blake3::hash(&codec::encode(&(kind.as_requested(), parts)))
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use metadata::checksum::{Checksum, Scheme};
+use metadata::encryption::EncryptedPart;
 use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{Headers, PartId, Tags, is_early, now_ms};
@@ -28,9 +29,12 @@ pub struct Plan {
     pub depositor: Option<String>,
     #[serde(deserialize_with = "unless_absent")]
     pub lock: Lock,
+    /// An empty part that the lab's key opens, if the upload began with one.
+    #[serde(deserialize_with = "unless_absent")]
+    pub encryption: Option<EncryptedPart>,
 }
 
-/// For a last field, which the records of b1aef5fb end without.
+/// For the last fields, which the records of b1aef5fb end without.
 fn unless_absent<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     rest: D,
 ) -> std::result::Result<T, D::Error> {
@@ -43,9 +47,12 @@ pub struct Part {
     pub size_bytes: u64,
     /// Names its file, and is checked again when that is read back.
     pub blake3: protocol::Checksum,
+    /// Its ETag. For an encrypted part, that is no MD5.
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
     pub modified_ms: i64,
+    #[serde(deserialize_with = "unless_absent")]
+    pub encryption: Option<EncryptedPart>,
 }
 
 /// A part's file in the spool. Each sending has its own, so whoever replaces a part can remove its
@@ -264,4 +271,19 @@ fn remove(db: Db, id: Serial) -> Result<()> {
 
 pub(crate) fn forget_completion(db: Db, id: Serial) -> Result<()> {
     run(db, "DELETE FROM completions WHERE upload = ?1", (id.0,))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upload_that_b1aef5fb_began_has_no_lock_and_no_key() {
+        let plan: Plan = codec::decode(&[0, 0, 0, 9, 1, 1, b'd']).unwrap();
+        assert_eq!((plan.floor, plan.depositor), (SectorId(9), Some("d".into())));
+        assert_eq!((plan.lock, plan.encryption), (Lock::default(), None));
+        let old = (5_u64, protocol::Checksum([1; 32]), [2_u8; 16], None::<Checksum>, 3_i64);
+        let part: Part = codec::decode(&codec::encode(&old)).unwrap();
+        assert_eq!((part.modified_ms, part.encryption), (3, None));
+    }
 }

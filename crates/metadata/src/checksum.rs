@@ -120,6 +120,10 @@ impl Checksum {
         Scheme { algorithm: self.algorithm, composite: self.parts.is_some() }
     }
 
+    pub(crate) fn xor(&mut self, mask: &[u8; 32]) {
+        self.digest.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+    }
+
     fn as_crc(&self) -> u64 {
         self.digest.iter().fold(0, |crc, &byte| crc << 8 | u64::from(byte))
     }

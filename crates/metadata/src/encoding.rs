@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encryption::EncryptedPart;
 use crate::lock::{BucketLock, Lock, LockRecord};
 use crate::names::{PartId, Serial, Tags};
 use crate::settings::Settings;
@@ -19,7 +20,7 @@ pub(crate) enum EncodedKind {
     Renewal(Vec<Renewed>),
     Part(PartId),
     Abort(Serial),
-    ProtectedFile(File, Lock),
+    ProtectedFile(File, Lock, Vec<EncryptedPart>),
     LockingSettings(Box<Settings>, BucketLock),
     Lock(LockRecord),
     LockedRenewal(Vec<(Serial, LockRecord)>),
@@ -30,8 +31,13 @@ impl From<Kind> for EncodedKind {
         match kind {
             Kind::Bucket => Self::Bucket,
             Kind::Deletion => Self::Deletion,
-            Kind::File(file) if file.lock == Lock::default() => Self::File(file),
-            Kind::File(file @ File { lock, .. }) => Self::ProtectedFile(file, lock),
+            Kind::File(file) if file.lock == Lock::default() && file.encryption.is_empty() => {
+                Self::File(file)
+            }
+            Kind::File(mut file) => {
+                let (lock, encryption) = (file.lock, std::mem::take(&mut file.encryption));
+                Self::ProtectedFile(file, lock, encryption)
+            }
             Kind::Tags { file, tags } => Self::Tags(file, tags),
             Kind::Settings(settings) => match settings.object_lock {
                 None => Self::Settings(settings),
@@ -52,7 +58,9 @@ impl From<EncodedKind> for Kind {
             EncodedKind::Bucket => Self::Bucket,
             EncodedKind::Deletion => Self::Deletion,
             EncodedKind::File(file) => Self::File(file),
-            EncodedKind::ProtectedFile(file, lock) => Self::File(File { lock, ..file }),
+            EncodedKind::ProtectedFile(file, lock, encryption) => {
+                Self::File(File { lock, encryption, ..file })
+            }
             EncodedKind::Tags(file, tags) => Self::Tags { file, tags },
             EncodedKind::Settings(settings) => Self::Settings(settings),
             EncodedKind::LockingSettings(settings, lock) => {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
 use crate::encoding::EncodedKind;
+use crate::encryption::EncryptedPart;
 use crate::lock::{Lock, LockRecord};
 use crate::names::{Bucket, Name, PartId, Serial, Tags};
 use crate::settings::Settings;
@@ -90,6 +91,10 @@ pub struct File {
     /// The lock that it was saved with. Its [`Kind`] encodes this.
     #[serde(skip)]
     pub lock: Lock,
+    /// Empty unless it needs a lab's key. Its ETag is then keyed, and its checksums are masked. Its
+    /// [`Kind`] encodes this too.
+    #[serde(skip)]
+    pub encryption: Vec<EncryptedPart>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,7 +142,9 @@ impl Kind {
     /// Without what differs between a write and its retry.
     pub fn as_requested(&self) -> Self {
         match self.clone() {
-            Self::File(file) => Self::File(File { lock: file.lock.as_requested(), ..file }),
+            Self::File(file) => {
+                Self::File(File { lock: file.lock.as_requested(), encryption: Vec::new(), ..file })
+            }
             kind => kind,
         }
     }
@@ -226,8 +233,13 @@ mod tests {
         let lock = Lock { retention, last_window: Window(8), is_default: false, legal_hold: true };
         let record = LockRecord { file: Serial(6), lock, paid: Window(9), was_listed: true };
         let object_lock = Some(BucketLock { default: Some((mode, Period::Years(2))) });
+        let part = EncryptedPart { size_bytes: 3, salt: [4; 16], check: [5; 16] };
         for (kind, encoded) in [
-            (Kind::File(File { lock, ..File::default() }), "080000000000000000010107080001"),
+            (Kind::File(File { lock, ..File::default() }), "08000000000000000001010708000100"),
+            (
+                Kind::File(File { encryption: vec![part], ..File::default() }),
+                &format!("080000000000000000000000000103{}{}", "04".repeat(16), "05".repeat(16)),
+            ),
             (
                 Kind::Settings(Settings { object_lock, ..Settings::default() }.into()),
                 "0900000000000001010104",

@@ -4,6 +4,7 @@
 pub mod charges;
 pub mod checksum;
 mod encoding;
+pub mod encryption;
 mod entry;
 pub mod lock;
 pub mod names;

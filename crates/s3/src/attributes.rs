@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::headers::{self, with_checksum};
 use super::read::Found;
-use super::{Api, grammar, list};
+use super::{Api, encryption, grammar, list};
 
 impl Api {
     pub(crate) async fn attributes(
@@ -17,8 +17,10 @@ impl Api {
     ) -> S3Result<GetObjectAttributesOutput> {
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
-        let Found { version, modified, file, .. } =
-            self.find(&name, input.version_id.as_deref()).await?;
+        let Found { version, modified, file, .. } = self
+            .find(&name, input.version_id.as_deref())
+            .await?
+            .open(encryption::key_of(&request)?)?;
         let lists = input.object_attributes.iter().flat_map(|list| list.as_str().split(','));
         let known = "ETag Checksum ObjectParts StorageClass ObjectSize";
         if !lists.clone().all(|wanted| grammar::has(known, wanted.trim())) {

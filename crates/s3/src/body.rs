@@ -14,6 +14,7 @@ use futures::TryStreamExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{HeaderMap, Uri};
 use metadata::checksum::{Algorithm, Checksum};
+use metadata::encryption::Encryptor;
 use objects::{Failure, Staging};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
@@ -272,13 +273,14 @@ impl Api {
         body: Option<StreamingBlob>,
         expected: &Expected,
         staging: Staging,
+        encryptor: Option<Box<Encryptor>>,
     ) -> S3Result<Received> {
         let caller = Caller::of(&request.extensions)?;
         let _enrolment =
             staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
         let (body, _ration) = self.open_body(request, body, expected).await?;
         let Expected { size_bytes, digests } = expected;
-        let received = take_in(body, *size_bytes, digests.algorithm, staging).await?;
+        let received = take_in(body, *size_bytes, digests.algorithm, staging, encryptor).await?;
         digests.check(request, received.md5, received.checksum.as_ref())?;
         Ok(received)
     }

@@ -13,7 +13,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::headers::{self, with_checksum};
 use super::visit::Caller;
-use super::{Api, body, conditions, early, landed, xml};
+use super::{Api, body, conditions, early, encryption, landed, multipart, xml};
 
 type Input = CompleteMultipartUploadInput;
 type Output = CompleteMultipartUploadOutput;
@@ -66,13 +66,21 @@ impl Api {
             return repeat().await.map_err(|_| Failure::Incomplete.into());
         }
         // An upload and its parts end together, so if it is there now, so were they.
-        let parts = self.store.reads.parts(upload).await?;
+        let mut parts = self.store.reads.parts(upload).await?;
         let plan = self.store.reads.upload(&name, upload).await?;
         let Some(plan) = plan.filter(|it| caller.may_touch_upload_of(it.depositor.as_deref()))
         else {
             return repeat().await;
         };
 
+        let key = multipart::open_parts(request, &plan, &mut parts)?;
+        // Only the key can check or combine checksums.
+        if plan.scheme.is_some()
+            || !claims_only!(input, None)
+            || !listed.iter().all(|part| claims_only!(part, None))
+        {
+            encryption::check(key.as_ref(), plan.encryption.as_ref())?;
+        }
         let parts = choose(listed, parts)?;
         let scheme = plan.scheme.or_else(|| claimed_crc(request, &parts));
         let lock = self.lock_wanted(&name.bucket, plan.lock).await?.starting_now();
@@ -83,7 +91,9 @@ impl Api {
         let condition = condition.or(caller.implied_condition());
         let bodies =
             parts.iter().map(|(number, part)| self.store.writes.part_body(upload, *number, part));
-        let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
+        let mut saved = file.clone();
+        key.inspect(|key| key.mask_all(&mut saved));
+        let (kind, content) = (Kind::File(saved), Content::Staged(bodies.collect()));
         let basis = self.store.reads.basis_of(upload).await?;
         let flight = self
             .store
@@ -113,7 +123,12 @@ impl Api {
         let same = version.file().filter(|file| {
             caller.may_touch_upload_of(file.depositor.as_deref()) && file.etag == etag
         });
-        let file = same.ok_or(Failure::NoSuchUpload)?;
+        let file = &mut same.ok_or(Failure::NoSuchUpload)?.clone();
+        let key = encryption::key_of(request)?;
+        if key.is_some() || file.checksum.is_some() {
+            encryption::check(key.as_ref(), file.encryption.first())?;
+        }
+        key.inspect(|key| key.mask_all(file));
         check_whole(request, file)?;
         Ok(output(request, name, file, version.id))
     }
@@ -160,6 +175,7 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         size_bytes: parts.clone().map(|part| part.size_bytes).sum(),
         etag: etag(&parts.clone().map(|part| part.md5).collect::<Vec<_>>()),
         checksum: plan.scheme.zip(checksums).map(|(scheme, parts)| scheme.combine(&parts)),
+        encryption: parts.clone().filter_map(|part| part.encryption).collect(),
         parts: parts.map(describe).collect(),
         headers: plan.headers,
         upload: Some(upload),
@@ -207,6 +223,10 @@ fn output(request: &S3Request<Input>, name: &Name, file: &File, version: Serial)
         e_tag: headers::etag(&file.etag),
         checksum_type: headers::checksum_type(file.checksum.as_ref()),
         version_id: Some(version.to_string()),
+        server_side_encryption: file
+            .encryption
+            .is_empty()
+            .then(|| encryption::AES256.to_owned().into()),
         ..Default::default()
     };
     with_checksum!(output, file.checksum.as_ref())

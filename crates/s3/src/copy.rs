@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use futures::TryStreamExt;
 use metadata::checksum::{Algorithm, Scheme};
+use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::Name;
 use metadata::{File, Kind};
 use objects::{Basis, Content, Contention, Failure, Write};
-use protocol::Claim;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
@@ -18,11 +18,11 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::body::MAX_BODY_BYTES;
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
-use super::intake::take_in;
+use super::intake::{Received, take_in};
 use super::read::Found;
 use super::request::parse_version;
 use super::visit::{Caller, authority};
-use super::{Api, early, landed, locks, multipart, tags};
+use super::{Api, early, encryption, landed, locks, multipart, tags};
 
 /// Both kinds of copy have the same fields in different types.
 macro_rules! source {
@@ -72,8 +72,13 @@ impl Api {
             tags: (!retags).then(|| source.file.tags.clone()),
         });
         let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?).await?;
-        let mut file =
-            File { upload: None, depositor: None, lock: lock.starting_now(), ..source.file };
+        let mut file = File {
+            upload: None,
+            depositor: None,
+            lock: lock.starting_now(),
+            ..source.file.clone()
+        };
+        let key = encryption::key_of(request)?;
         if retags {
             file.tags = tags::from_header(&request.headers)?;
         }
@@ -83,8 +88,13 @@ impl Api {
         if input.metadata_directive.as_ref().is_none_or(|to| to.as_str() != "REPLACE") {
             // A redirect is never copied, and is taken from the request with either directive.
             given.retain(|(name, _)| name == headers::REDIRECT);
-            let changes =
-                retags || algorithm.is_some() || input.storage_class.is_some() || !given.is_empty();
+            let changes = retags
+                || algorithm.is_some()
+                || input.storage_class.is_some()
+                || input.server_side_encryption.is_some()
+                || key.is_some()
+                || source.key.is_some()
+                || !given.is_empty();
             if from == name && !is_restoring && !changes {
                 return Err(s3_error!(
                     InvalidRequest,
@@ -95,9 +105,25 @@ impl Api {
             given.splice(..0, file.headers);
         }
         file.headers = given;
-        if let Some(algorithm) = algorithm {
-            Box::pin(self.give_checksum(request, &source.claim, algorithm, &mut file)).await?;
-        }
+        let scheme = file.checksum.as_ref().map(|it| it.scheme());
+        let algorithm =
+            algorithm.filter(|&algorithm| scheme != Some(Scheme { algorithm, composite: false }));
+        let content = if key != source.key || (key.is_some() && algorithm.is_some()) {
+            let algorithm = algorithm.or(scheme.map(|it| it.algorithm));
+            Box::pin(self.encrypt_anew(
+                request,
+                &source,
+                (&name, key.as_ref()),
+                algorithm,
+                &mut file,
+            ))
+            .await?
+        } else {
+            if let Some(algorithm) = algorithm {
+                Box::pin(self.give_checksum(request, &source, algorithm, &mut file)).await?;
+            }
+            Content::Copy(self.store.reads.receipt(source.claim).await?.into())
+        };
         let mut result = with_checksum!(CopyObjectResult::default(), file.checksum.as_ref());
         result.checksum_type = headers::checksum_type(file.checksum.as_ref());
         result.e_tag = headers::etag(&file.etag);
@@ -107,7 +133,7 @@ impl Api {
             .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument, "{name} is not an ETag")));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let is_conditional = condition.is_some();
-        let content = Content::Copy(self.store.reads.receipt(source.claim).await?.into());
+        key.inspect(|key| key.mask_all(&mut file));
         let write = Write { name: name.clone(), kind: Kind::File(file), content, condition, basis };
         let flight = match self.store.writes.write(write, authority(request)?).await {
             Err(Failure::Contended) if !is_conditional => return Ok(None),
@@ -125,19 +151,41 @@ impl Api {
         }))
     }
 
-    /// Reads a copy's source to work out a checksum of the whole, unless it has that one. As on S3,
-    /// the copy is then a file of one part.
+    /// Stages a copy's source as a new upload of one part, under another key or none.
+    async fn encrypt_anew(
+        &self,
+        request: &S3Request<CopyObjectInput>,
+        source: &Found,
+        (name, key): (&Name, Option<&CustomerKey>),
+        algorithm: Option<Algorithm>,
+        file: &mut File,
+    ) -> S3Result<Content> {
+        let (caller, size_bytes) = (Caller::of(&request.extensions)?, file.size_bytes);
+        if size_bytes > MAX_BODY_BYTES {
+            let why = "to change the encryption of a file of over 5 GiB, copy it in parts";
+            return Err(s3_error!(EntityTooLarge, "{why}"));
+        }
+        let stage = || self.store.writes.stage(name, size_bytes, &caller.authority);
+        let staging = self.stage_despite_slow_uploads(stage).await?;
+        early::allow(request, None);
+        let bytes = self.read(caller, source, 0..size_bytes, None).await?;
+        let encryptor = key.map(|key| Encryptor::new(key, name));
+        let Received { body, etag, checksum, encryption, .. } =
+            take_in(bytes, size_bytes, algorithm, staging, encryptor).await?;
+        (file.etag, file.checksum) = (hex::encode(etag), checksum);
+        (file.parts, file.encryption) = (Vec::new(), encryption.into_iter().collect());
+        Ok(Content::Staged(vec![body]))
+    }
+
+    /// Reads a copy's source to work out a checksum of the whole. As on S3, the copy is then a file
+    /// of one part.
     async fn give_checksum(
         &self,
         request: &S3Request<CopyObjectInput>,
-        source: &Claim,
+        source: &Found,
         algorithm: Algorithm,
         file: &mut File,
     ) -> S3Result {
-        let wanted = Scheme { algorithm, composite: false };
-        if file.checksum.as_ref().is_some_and(|it| it.scheme() == wanted) {
-            return Ok(());
-        }
         early::allow(request, None);
         let caller = Caller::of(&request.extensions)?;
         let mut bytes = self.read(caller, source, 0..file.size_bytes, None).await?;
@@ -160,6 +208,7 @@ impl Api {
         let name = self.name(&request, &input.bucket, &input.key).await?;
         let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         multipart::check_number(input.part_number)?;
+        let key = multipart::key_for_part(&request, &plan)?;
         let (from, source) = source!(self, request);
         let range = source_range(input.copy_source_range.as_deref(), source.file.size_bytes)?;
         let size_bytes = range.end - range.start;
@@ -172,10 +221,11 @@ impl Api {
         let stage = || self.store.writes.stage_part(&name, place, size_bytes, authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
         early::allow(&request, None);
-        let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range, None).await?;
+        let bytes = self.read(Caller::of(&request.extensions)?, &source, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
-        let received = take_in(bytes, size_bytes, algorithm, staging).await?;
-        let part = self.keep_part(&name, place, received, authority).await?;
+        let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
+        let received = take_in(bytes, size_bytes, algorithm, staging, encryptor).await?;
+        let part = self.keep_part(&name, place, received, key, authority).await?;
         let result = CopyPartResult {
             e_tag: headers::etag(hex::encode(part.md5)),
             last_modified: Some(headers::timestamp(part.modified_ms)),
@@ -199,6 +249,7 @@ impl Api {
         };
         let name = self.name(request, bucket, key).await?;
         let found = self.find_current(&name, version_id.as_deref()).await?;
+        let found = found.open(encryption::source_key_of(request)?)?;
         if self.is_known(&name, version_id.as_deref(), &found, &conditions).await? {
             return Err(s3_error!(PreconditionFailed, "the source has not changed"));
         }

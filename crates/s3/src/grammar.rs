@@ -11,8 +11,8 @@ use metadata::checksum::Algorithm;
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::headers::{STANDARD, text};
-use super::locks;
 use super::request::{Attempt, parameter, parameters};
+use super::{encryption, locks};
 
 /// Names, with spaces between them. One that ends in `*` stands for all that begin so.
 type Names = &'static str;
@@ -54,12 +54,18 @@ const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-t
 const ECHOED: Names = "x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
 const LOCK: Names =
     "x-amz-object-lock-mode x-amz-object-lock-retain-until-date x-amz-object-lock-legal-hold";
+const ENCRYPTION: Names = "x-amz-server-side-encryption \
+    x-amz-server-side-encryption-customer-algorithm x-amz-server-side-encryption-customer-key \
+    x-amz-server-side-encryption-customer-key-md5";
 const WRITE_CONDITIONS: Names = "if-match if-none-match";
 const READ_CONDITIONS: Names =
     "if-match if-none-match if-modified-since if-unmodified-since if-range";
 const SOURCE: Names = "x-amz-copy-source x-amz-copy-source-if-match \
     x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since \
-    x-amz-copy-source-if-unmodified-since";
+    x-amz-copy-source-if-unmodified-since \
+    x-amz-copy-source-server-side-encryption-customer-algorithm \
+    x-amz-copy-source-server-side-encryption-customer-key \
+    x-amz-copy-source-server-side-encryption-customer-key-md5";
 
 /// An operation's own parameters and headers, or `None` if we do not have the operation.
 fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
@@ -86,6 +92,8 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "PutBucketCors" => ("cors", &[CHECKSUMS]),
         "GetBucketTagging" | "DeleteBucketTagging" => ("tagging", &[]),
         "PutBucketTagging" => ("tagging", &[CHECKSUMS]),
+        "GetBucketEncryption" | "DeleteBucketEncryption" => ("encryption", &[]),
+        "PutBucketEncryption" => ("encryption", &[CHECKSUMS]),
         "GetObjectLockConfiguration" => ("object-lock", &[]),
         "PutObjectLockConfiguration" => ("object-lock", &[CHECKSUMS]),
 
@@ -106,19 +114,20 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
             "versionId partNumber response-cache-control response-content-disposition \
              response-content-encoding response-content-language response-content-type \
              response-expires",
-            &[READ_CONDITIONS],
+            &[READ_CONDITIONS, ENCRYPTION],
         ),
         "GetObjectAttributes" => (
             "attributes versionId",
-            &["x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"],
+            &[ENCRYPTION, "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"],
         ),
-        "PutObject" => ("", &[CHECKSUMS, CHUNKS, NEW_FILE, LOCK, WRITE_CONDITIONS]),
+        "PutObject" => ("", &[CHECKSUMS, CHUNKS, NEW_FILE, LOCK, ENCRYPTION, WRITE_CONDITIONS]),
         "CopyObject" => (
             "",
             &[
                 SOURCE,
                 NEW_FILE,
                 LOCK,
+                ENCRYPTION,
                 ECHOED,
                 WRITE_CONDITIONS,
                 // No file has annotations, so to copy them and to leave them out are the same.
@@ -138,15 +147,19 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "GetObjectLegalHold" => ("legal-hold versionId", &[]),
         "PutObjectLegalHold" => ("legal-hold versionId", &[CHECKSUMS]),
 
-        "CreateMultipartUpload" => {
-            ("uploads", &[NEW_FILE, LOCK, ECHOED, "x-amz-checksum-algorithm x-amz-checksum-type"])
+        "CreateMultipartUpload" => (
+            "uploads",
+            &[NEW_FILE, LOCK, ENCRYPTION, ECHOED, "x-amz-checksum-algorithm x-amz-checksum-type"],
+        ),
+        "UploadPart" => ("uploadId partNumber", &[CHECKSUMS, CHUNKS, NEW_FILE, ENCRYPTION]),
+        "UploadPartCopy" => {
+            ("uploadId partNumber", &[SOURCE, NEW_FILE, ENCRYPTION, "x-amz-copy-source-range"])
         }
-        "UploadPart" => ("uploadId partNumber", &[CHECKSUMS, CHUNKS, NEW_FILE]),
-        "UploadPartCopy" => ("uploadId partNumber", &[SOURCE, NEW_FILE, "x-amz-copy-source-range"]),
-        "ListParts" => ("uploadId max-parts part-number-marker", &[]),
-        "CompleteMultipartUpload" => {
-            ("uploadId", &[CHECKSUMS, NEW_FILE, WRITE_CONDITIONS, "x-amz-mp-object-size"])
-        }
+        "ListParts" => ("uploadId max-parts part-number-marker", &[ENCRYPTION]),
+        "CompleteMultipartUpload" => (
+            "uploadId",
+            &[CHECKSUMS, NEW_FILE, ENCRYPTION, WRITE_CONDITIONS, "x-amz-mp-object-size"],
+        ),
         "AbortMultipartUpload" => ("uploadId", &[]),
 
         "GetReceipt" => ("receipt versionId", &[]),
@@ -255,9 +268,11 @@ fn check_header(headers: &HeaderMap, name: &str, is_read: bool) -> S3Result {
     }
     let value = text(headers, name).unwrap_or_default();
     if value.is_empty() {
-        let is_needed =
-            has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-* x-amz-object-lock-*", name)
-                && !(is_read && has(CACHE_CONDITIONS, name));
+        let is_needed = has(
+            "if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-* x-amz-object-lock-* \
+ x-amz-server-side-encryption-customer-*",
+            name,
+        ) && !(is_read && has(CACHE_CONDITIONS, name));
         return (!is_needed)
             .then_some(())
             .ok_or_else(|| s3_error!(InvalidArgument, "{name} has no value"));
@@ -273,6 +288,7 @@ fn check_value(name: &str, value: &str) -> S3Result {
         // `s3s` reads an empty version id as none, and a number up to its first other character.
         "x-amz-copy-source" => !value.ends_with("?versionId="),
         "x-amz-if-match-size" | "x-amz-mp-object-size" => value.parse::<u64>().is_ok(),
+        encryption::BY_GATEWAY => value == encryption::AES256,
         "x-amz-storage-class" => value == "STANDARD",
         // The third setting would have to make later ACLs fail.
         "x-amz-object-ownership" => has("ObjectWriter BucketOwnerPreferred", value),

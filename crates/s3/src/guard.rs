@@ -24,7 +24,7 @@ const HOISTED: &str = "x-amz-meta-* x-amz-acl x-amz-tagging x-amz-storage-class 
     x-amz-website-redirect-location x-amz-expected-bucket-owner x-amz-source-expected-bucket-owner \
     cache-control content-disposition content-encoding content-language content-type content-md5 \
     if-match if-none-match x-amz-object-lock-* x-amz-bucket-object-lock-enabled \
-    x-amz-bypass-governance-retention";
+    x-amz-bypass-governance-retention x-amz-server-side-encryption";
 
 /// Adds the headers that a request gives in another way. It must come before the signature is
 /// checked, since the older kind signs these parameters as the headers that they stand for.

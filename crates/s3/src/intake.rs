@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use metadata::checksum::{Algorithm, Checksum, Hasher};
+use metadata::encryption::{EncryptedPart, Encryptor};
 use objects::{Failure, Staged, Staging};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::{S3Result, s3_error};
@@ -25,7 +26,10 @@ static READING_AHEAD: Semaphore = Semaphore::const_new(32);
 pub(crate) struct Received {
     pub(crate) body: Staged,
     pub(crate) md5: [u8; 16],
+    /// Its MD5, unless it is encrypted.
+    pub(crate) etag: [u8; 16],
     pub(crate) checksum: Option<Checksum>,
+    pub(crate) encryption: Option<EncryptedPart>,
 }
 
 struct Intake {
@@ -37,14 +41,16 @@ struct Intake {
 struct Rest {
     staging: Staging,
     hasher: Option<Hasher>,
+    encryptor: Option<Box<Encryptor>>,
 }
 
-/// Stages exactly `size_bytes`.
+/// Stages exactly `size_bytes`. With an encryptor, only their ciphertext is staged.
 pub(crate) async fn take_in(
     bytes: impl Stream<Item = S3Result<Bytes>> + Unpin,
     size_bytes: u64,
     algorithm: Option<Algorithm>,
     staging: Staging,
+    encryptor: Option<Box<Encryptor>>,
 ) -> S3Result<Received> {
     let wrong_size = || s3_error!(IncompleteBody, "the body is not as long as it was said to be");
     let mut left = size_bytes;
@@ -54,7 +60,7 @@ pub(crate) async fn take_in(
         S3Result::Ok(frame)
     };
     let mut bytes = bytes.map(count).fuse();
-    let rest = Rest { staging, hasher: algorithm.map(Algorithm::hasher) };
+    let rest = Rest { staging, hasher: algorithm.map(Algorithm::hasher), encryptor };
     let mut intake = Intake { md5: Md5::new(), rest };
     while let Some(first) = bytes.try_next().await? {
         let (mut frames, permit) = (vec![first], READING_AHEAD.try_acquire());
@@ -78,10 +84,13 @@ pub(crate) async fn take_in(
     if left > 0 {
         return Err(wrong_size());
     }
-    let Intake { md5, rest: Rest { staging, hasher } } = intake;
+    let Intake { md5, rest: Rest { staging, hasher, encryptor } } = intake;
+    let (md5, (encryption, etag)) = (md5.finalize(), encryptor.map(|it| it.finish()).unzip());
     Ok(Received {
         body: staging.finish(),
-        md5: md5.finalize(),
+        md5,
+        etag: etag.unwrap_or(md5),
+        encryption,
         checksum: hasher.map(Hasher::finish),
     })
 }
@@ -97,7 +106,8 @@ impl Intake {
         let stage = move || {
             for frame in frames.iter() {
                 rest.hasher.iter_mut().for_each(|hasher| hasher.update(frame));
-                rest.staging.write(frame)?;
+                let ciphertext = rest.encryptor.as_mut().map(|it| it.encrypt(frame));
+                rest.staging.write(ciphertext.as_deref().unwrap_or(frame))?;
             }
             Ok::<_, Failure>(rest)
         };

@@ -18,6 +18,7 @@ mod delete;
 mod documents;
 mod door;
 mod early;
+mod encryption;
 mod errors;
 mod fixed;
 mod grammar;

@@ -1,6 +1,9 @@
 //! A multipart upload, up to its completion.
 
+use std::collections::BTreeMap;
+
 use metadata::checksum::{Algorithm, Scheme};
+use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::{Name, Serial};
 use metadata::now_ms;
 use objects::{Failure, Part, Plan};
@@ -15,7 +18,7 @@ use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
 use super::visit::{Caller, authority};
-use super::{Api, list, locks, tags, xml};
+use super::{Api, encryption, list, locks, tags, xml};
 
 const MAX_PARTS: i32 = 10_000;
 
@@ -34,8 +37,16 @@ impl Api {
         }
         let lock = locks::from_headers(&request.headers)?;
         self.lock_wanted(&name.bucket, lock).await?;
-        let plan =
-            Plan { headers, scheme, tags, depositor, lock, floor: self.store.writes.floor() };
+        let encryption = encryption::key_of(&request)?.map(|key| key.new_part());
+        let plan = Plan {
+            headers,
+            scheme,
+            tags,
+            depositor,
+            lock,
+            encryption,
+            floor: self.store.writes.floor(),
+        };
         let id = self.store.writes.begin_upload(name, plan, authority(&request)?).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
@@ -56,6 +67,7 @@ impl Api {
         let name = self.name(&request, &input.bucket, &input.key).await?;
         let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         check_number(input.part_number)?;
+        let key = key_for_part(&request, &plan)?;
         let mut expected = Expected::of(&request)?;
         if let Some(Scheme { algorithm, .. }) = plan.scheme
             && *expected.digests.algorithm.get_or_insert(algorithm) != algorithm
@@ -69,8 +81,9 @@ impl Api {
         let (place, authority) = ((upload, input.part_number), authority(&request)?);
         let stage = || self.store.writes.stage_part(&name, place, expected.size_bytes, authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
-        let received = self.receive(&request, body, &expected, staging).await?;
-        let part = self.keep_part(&name, place, received, authority).await?;
+        let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
+        let received = self.receive(&request, body, &expected, staging, encryptor).await?;
+        let part = self.keep_part(&name, place, received, key, authority).await?;
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -87,7 +100,8 @@ impl Api {
             return Err(Failure::Incomplete.into());
         }
         let (after, limit) = (input.part_number_marker.unwrap_or(0), list::limit(input.max_parts)?);
-        let all = self.store.reads.parts(upload).await?;
+        let mut all = self.store.reads.parts(upload).await?;
+        open_parts(&request, &plan, &mut all)?;
         let mut rest = all.into_iter().filter(|&(number, _)| number > after);
         let page = rest.by_ref().take(limit).map(|(number, part)| {
             let listed = dto::Part {
@@ -146,15 +160,49 @@ impl Api {
         name: &Name,
         place: (Serial, i32),
         part: Received,
+        key: Option<CustomerKey>,
         authority: &Authority,
     ) -> S3Result<Part> {
         self.store.accounts.check_authority(authority)?;
-        let Received { body, md5, checksum } = part;
+        let Received { body, etag: md5, checksum, encryption, .. } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
-        let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms() };
-        self.store.writes.add_part(name, place, part.clone(), body, authority).await?;
+        let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms(), encryption };
+        let mut kept = part.clone();
+        key.inspect(|key| mask(key, &mut kept));
+        self.store.writes.add_part(name, place, kept, body, authority).await?;
         Ok(part)
     }
+}
+
+/// Each part must come with the key that its upload began with.
+pub(crate) fn key_for_part<T>(
+    request: &S3Request<T>,
+    plan: &Plan,
+) -> S3Result<Option<CustomerKey>> {
+    let key = encryption::key_of(request)?;
+    encryption::check(key.as_ref(), plan.encryption.as_ref()).map(|()| key)
+}
+
+/// Unmasks the parts' checksums with the request's key, which it returns. A request may come without
+/// one, and encrypted parts then have no checksums.
+pub(crate) fn open_parts<T>(
+    request: &S3Request<T>,
+    plan: &Plan,
+    parts: &mut BTreeMap<i32, Part>,
+) -> S3Result<Option<CustomerKey>> {
+    let key = encryption::key_of(request)?;
+    encryption::check(key.as_ref(), key.as_ref().and(plan.encryption.as_ref()))?;
+    for part in parts.values_mut().filter(|part| part.encryption.is_some()) {
+        match &key {
+            Some(key) => mask(key, part),
+            None => part.checksum = None,
+        }
+    }
+    Ok(key)
+}
+
+fn mask(key: &CustomerKey, part: &mut Part) {
+    key.mask(&mut part.checksum, &hex::encode(part.md5), 0);
 }
 
 pub(crate) fn check_number(number: i32) -> S3Result {

@@ -11,7 +11,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use super::acl::{self, Acl};
 use super::delete::Target;
 use super::visit::{Caller, authority};
-use super::{Api, body, cors, fixed, list, locks, tags};
+use super::{Api, body, cors, encryption, fixed, list, locks, tags};
 
 type Reply<T> = S3Result<S3Response<T>>;
 
@@ -77,6 +77,34 @@ impl S3 for Api {
         }
         fixed::check_versioning(wanted)?;
         Ok(S3Response::new(PutBucketVersioningOutput {}))
+    }
+
+    async fn get_bucket_encryption(
+        &self,
+        request: S3Request<GetBucketEncryptionInput>,
+    ) -> Reply<GetBucketEncryptionOutput> {
+        self.bucket(&request, &request.input.bucket).await?;
+        let server_side_encryption_configuration = Some(encryption::configuration());
+        Ok(S3Response::new(GetBucketEncryptionOutput { server_side_encryption_configuration }))
+    }
+
+    async fn put_bucket_encryption(
+        &self,
+        request: S3Request<PutBucketEncryptionInput>,
+    ) -> Reply<PutBucketEncryptionOutput> {
+        body::check_xml(&request)?;
+        self.bucket(&request, &request.input.bucket).await?;
+        encryption::check_configuration(request.input.server_side_encryption_configuration)?;
+        Ok(S3Response::new(PutBucketEncryptionOutput {}))
+    }
+
+    /// As on S3, this goes back to the default, which is all that there is.
+    async fn delete_bucket_encryption(
+        &self,
+        request: S3Request<DeleteBucketEncryptionInput>,
+    ) -> Reply<DeleteBucketEncryptionOutput> {
+        self.bucket(&request, &request.input.bucket).await?;
+        Ok(S3Response::new(DeleteBucketEncryptionOutput {}))
     }
 
     async fn get_bucket_acl(
@@ -277,11 +305,11 @@ impl S3 for Api {
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {
-        self.put(request).await.map(S3Response::new)
+        encryption::confirming(request, |request| self.put(request)).await
     }
 
     async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
-        self.copy(request).await.map(S3Response::new)
+        encryption::confirming(request, |request| self.copy(request)).await
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
@@ -465,18 +493,18 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
-        self.begin_upload(request).await.map(S3Response::new)
+        encryption::confirming(request, |request| self.begin_upload(request)).await
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-        self.put_part(request).await.map(S3Response::new)
+        encryption::confirming(request, |request| self.put_part(request)).await
     }
 
     async fn upload_part_copy(
         &self,
         request: S3Request<UploadPartCopyInput>,
     ) -> Reply<UploadPartCopyOutput> {
-        self.copy_part(request).await.map(S3Response::new)
+        encryption::confirming(request, |request| self.copy_part(request)).await
     }
 
     async fn list_parts(&self, request: S3Request<ListPartsInput>) -> Reply<ListPartsOutput> {

@@ -2,6 +2,7 @@
 
 use hyper::header::EXPECT;
 use metadata::checksum::Algorithm;
+use metadata::encryption::Encryptor;
 use metadata::names::Name;
 use metadata::{File, Kind};
 use objects::{Content, Failure, PendingWrite, Write};
@@ -12,7 +13,7 @@ use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
 use super::visit::Caller;
-use super::{Api, conditions, landed, locks, tags};
+use super::{Api, conditions, encryption, landed, locks, tags};
 
 impl Api {
     pub(crate) async fn put(
@@ -51,10 +52,14 @@ impl Api {
         if header("x-amz-checksum-type") == Some("COMPOSITE") {
             return Err(s3_error!(InvalidRequest, "only a file in parts has a composite checksum"));
         }
-        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?).await?;
+        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?);
+        let key = encryption::key_of(&request)?;
+        let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
 
         let stage = || self.store.writes.stage(&name, expected.size_bytes, &caller.authority);
-        let staging = match self.stage_despite_slow_uploads(stage).await {
+        let (lock, staging) = tokio::join!(lock, self.stage_despite_slow_uploads(stage));
+        let lock = lock?;
+        let staging = match staging {
             Err(Failure::Overloaded) if !request.headers.contains_key(EXPECT) => {
                 // A client that is still sending would see only that its connection was closed.
                 self.discard(&request, body, &expected).await?;
@@ -62,14 +67,14 @@ impl Api {
             }
             staging => staging?,
         };
-        let Received { body, md5, checksum } =
-            self.receive(&request, body, &expected, staging).await?;
-        let (size_bytes, etag) = (body.size_bytes, hex::encode(md5));
+        let Received { body, etag, checksum, encryption, .. } =
+            self.receive(&request, body, &expected, staging, encryptor).await?;
+        let (size_bytes, etag) = (body.size_bytes, hex::encode(etag));
         let mut output = with_checksum!(PutObjectOutput::default(), checksum.as_ref());
         output.checksum_type = headers::checksum_type(checksum.as_ref());
         output.e_tag = headers::etag(&etag);
 
-        let file = File {
+        let mut file = File {
             size_bytes,
             etag,
             headers,
@@ -79,7 +84,9 @@ impl Api {
             tags,
             depositor,
             lock: lock.starting_now(),
+            encryption: encryption.into_iter().collect(),
         };
+        key.inspect(|key| key.mask_all(&mut file));
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let flight = self
             .store

@@ -9,6 +9,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use metadata::checksum::Checksum;
+use metadata::encryption::{Cipher, CustomerKey};
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind};
 use objects::{Failure, Version};
@@ -22,7 +23,7 @@ use super::headers::{self, with_checksum};
 use super::mend::Status;
 use super::request::{Sent, parameter, parse_version};
 use super::visit::Caller;
-use super::{Api, plain};
+use super::{Api, encryption, plain};
 
 /// A version that is a file.
 pub(crate) struct Found {
@@ -30,6 +31,8 @@ pub(crate) struct Found {
     pub(crate) modified: dto::Timestamp,
     pub(crate) file: File,
     pub(crate) claim: Claim,
+    /// The lab's key, once that has [opened](Found::open) it.
+    pub(crate) key: Option<CustomerKey>,
     /// The window until which it is sure to last.
     ends: Window,
     /// Why its tags may have been changed without the catalogue's knowing.
@@ -49,7 +52,8 @@ macro_rules! describe {
     ($api:expr, $request:expr, $output:ident) => {{
         let input = &$request.input;
         let name = $api.name(&$request, &input.bucket, &input.key).await?;
-        let found = $api.find(&name, input.version_id.as_deref()).await?;
+        let key = encryption::key_of(&$request)?;
+        let found = $api.find(&name, input.version_id.as_deref()).await?.open(key)?;
         let conditions = Conditions {
             matching: &input.if_match,
             not_matching: &input.if_none_match,
@@ -58,6 +62,7 @@ macro_rules! describe {
         };
         let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
         headers.extend($api.lock_headers(Caller::of(&$request.extensions)?, &found).await?);
+        headers.extend(encryption::confirmation(&$request.headers));
         let output = $output {
             e_tag: headers::etag(&found.file.etag),
             expiration: $api
@@ -127,7 +132,7 @@ impl Api {
         if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
             prefetcher.note_read(caller.bucket(&request.input.bucket)?.key(&request.input.key));
         }
-        let bytes = self.read(caller, &found.claim, range, cache).await?;
+        let bytes = self.read(caller, &found, range, cache).await?;
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
         Ok(response)
     }
@@ -152,7 +157,7 @@ impl Api {
             return Err(with_headers(error, headers.into_iter().chain(time)));
         };
         let modified = headers::timestamp(metadata.modified_ms);
-        Ok(Found { version: id, modified, file, claim, ends, unsure_tags })
+        Ok(Found { version: id, modified, file, claim, key: None, ends, unsure_tags })
     }
 
     /// Whether this is the file of which the client has some bytes already, if it names one. A date
@@ -212,7 +217,7 @@ impl Api {
     pub(crate) async fn read(
         &self,
         caller: &Caller,
-        claim: &Claim,
+        Found { claim, key, file, .. }: &Found,
         range: Range<u64>,
         cache: Option<Arc<ReadCache>>,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
@@ -223,12 +228,18 @@ impl Api {
             (Some(self.rations.take(caller, range.end - range.start).await), None)
         };
         self.store.accounts.check_authority(&caller.authority)?;
+        let mut cipher = key.as_ref().map(|key| Cipher::new(key, &file.encryption, range.start));
         let options = ReadOptions { read_ahead_bytes, cache };
         let bytes = self.store.reads.reader().read_with(claim, range, options);
         let bytes = bytes.map_err(move |error| {
             let _held_to_the_end = &ration;
             tracing::warn!(%error, "a read failed");
             S3Error::from(Failure::from(error))
+        });
+        // The cache is below this, and so holds only ciphertext.
+        let bytes = bytes.map_ok(move |bytes| match &mut cipher {
+            Some(cipher) => cipher.applied_to(&bytes).into(),
+            None => bytes,
         });
         let mut bytes = bytes.fuse().boxed();
         let first = bytes.try_next().await?;
@@ -237,6 +248,13 @@ impl Api {
 }
 
 impl Found {
+    /// Fails unless this is the file's key, or it needs none. Its bytes and checksums can then be read.
+    pub(crate) fn open(mut self, key: Option<CustomerKey>) -> S3Result<Self> {
+        encryption::check(key.as_ref(), self.file.encryption.first())?;
+        key.as_ref().inspect(|key| key.mask_all(&mut self.file));
+        Ok(Self { key, ..self })
+    }
+
     /// Fails unless the file is sure to have these tags still.
     pub(crate) fn check_tags(&self) -> Result<(), Failure> {
         self.unsure_tags.clone().map_or(Ok(()), Err)

@@ -139,7 +139,14 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
     let [(here, ours), (there, theirs)] = pair(&site).await;
     let upload = begin_upload(&here).await;
     let blake3 = protocol::Checksum([1; 32]);
-    let part = Part { size_bytes: 10, blake3, md5: [0; 16], checksum: None, modified_ms: 0 };
+    let part = Part {
+        size_bytes: 10,
+        blake3,
+        md5: [0; 16],
+        checksum: None,
+        modified_ms: 0,
+        encryption: None,
+    };
     let id = part.id(upload, 1);
     let save = |run| Intent { part: Some(id), ..intent(run, "part", "a") };
     let spooled_bytes = async || here.unfinished("lab".into()).await.unwrap().1;
@@ -174,7 +181,14 @@ async fn parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes(site: Sit
     let (catalogue, run) = join(&site, "here").await;
     let part = |byte| {
         let blake3 = protocol::Checksum([byte; 32]);
-        Part { size_bytes: 17 << 20, blake3, md5: [0; 16], checksum: None, modified_ms: 0 }
+        Part {
+            size_bytes: 17 << 20,
+            blake3,
+            md5: [0; 16],
+            checksum: None,
+            modified_ms: 0,
+            encryption: None,
+        }
     };
     let save = async |upload, number: i32| {
         let (part, charge, advance) = (Some(part(0).id(upload, number)), Credits::ZERO, Credits(7));

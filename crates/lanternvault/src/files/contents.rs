@@ -8,6 +8,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, anyhow, ensure};
 use client::{DataCheck, Reader};
 use futures::TryStreamExt;
+use metadata::encryption::encrypted_parts;
 use protocol::{Part, PlacedPiece, Receipt};
 use serde::Serialize;
 
@@ -30,6 +31,7 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
     let is_cut_alike =
         ours.parts().iter().map(Part::size_bytes).eq(theirs.parts().iter().map(Part::size_bytes));
     let is_stated_different = ours.size_bytes() != theirs.size_bytes()
+        || encrypted_parts(&ours.label) != encrypted_parts(&theirs.label)
         || ours.label.sha256.zip(theirs.label.sha256).is_some_and(|(a, b)| a != b)
         || (is_cut_alike && both_parts().any(|(a, b)| a.checksum != b.checksum));
     // A SHA-256 that the lab's own receipt lacks has never been checked.

@@ -14,8 +14,9 @@ use rustix::fs::OFlags;
 use tokio::io::AsyncWriteExt;
 
 use super::attributes::Attributes;
+use super::lab_key::LabKey;
 use super::progress::Share;
-use super::receipt::check_file;
+use super::receipt::check_file_with_key;
 use crate::options::check_replaceable;
 use crate::output::note;
 
@@ -86,9 +87,16 @@ impl<'a> Draft<'a> {
     }
 
     /// Gives the file its name if it passes its check, and throws it away if not.
-    pub(super) async fn finish(self, receipt: Receipt, checker: &Checker) -> Result<Receipt> {
-        let (synced, checked) =
-            tokio::join!(self.file.sync_all(), check_file(receipt, checker, &self.path));
+    pub(super) async fn finish(
+        self,
+        receipt: Receipt,
+        checker: &Checker,
+        key: &LabKey,
+    ) -> Result<Receipt> {
+        let (synced, checked) = tokio::join!(
+            self.file.sync_all(),
+            check_file_with_key(receipt, checker, &self.path, key)
+        );
         synced.with_context(|| cannot_write(self.goal))?;
         if checked.is_err() {
             fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;

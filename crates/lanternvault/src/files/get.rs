@@ -10,15 +10,17 @@ use client::Reader;
 use client::s3::Listed;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::{Peer, Receipt};
+use tokio::sync::OnceCell;
 
 use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
 use super::drawer::MISSING;
 use super::kept::{Damage, Own};
+use super::lab_key::LabKey;
 use super::place::{Place, Source, is_marker};
 use super::progress::Share;
-use super::receipt::{check_file, read_checked};
+use super::receipt::{check_file_with_key, read_checked};
 use super::restore::Latest;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
@@ -54,6 +56,8 @@ pub(crate) struct Get {
     // measured. See journal/bug-file-hid-a-folder.md.
     #[arg(long)]
     only_file: bool,
+    #[command(flatten)]
+    key: LabKey,
     #[command(flatten)]
     options: TransferOptions,
 }
@@ -108,6 +112,7 @@ impl Get {
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = Transfer::new(&drawer.checker, sizes, out);
         let turns = Turns::new(DOWNLOADS_AT_ONCE);
+        let reader = OnceCell::new();
         let downloads = stream::iter(&files).map(async |listed| {
             let _turn = turns.take(listed.size_bytes.unwrap_or_default()).await;
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
@@ -117,8 +122,6 @@ impl Get {
                 Some(name) => within(&self.path, name)?,
                 None => self.path_for_one(&file)?,
             };
-            let rest =
-                async |start| Ok(s3.get_from(&file.bucket, &file.key, start).await?.err_into());
             let fetched = async {
                 let shown = file.receipt(&s3).await?;
                 // The receipt bounds what is written, so it is checked first.
@@ -137,7 +140,21 @@ impl Get {
                 );
                 own.inspect(|own| transfer.progress.aside(|| own.warn_if_back(&shown)));
                 let spared = own.filter(|_| !self.accept_changes).map(|own| &own.receipt);
-                let (done, shown) = fetch(shown, spared, rest, &path, &transfer, share).await?;
+                let encrypted = self.key.cipher(&shown, 0)?.map(|_| shown.claim.clone());
+                let rest = async |start| {
+                    let Some(claim) = &encrypted else {
+                        let bytes = s3.get_from(&file.bucket, &file.key, start).await?;
+                        return Ok(bytes.err_into().left_stream());
+                    };
+                    // The nodes need no key, so the gateway is not shown it again.
+                    let reader = reader.get_or_try_init(async || self.reader()).await?;
+                    Ok(reader
+                        .read(claim, start..claim.entry.size_bytes())
+                        .err_into()
+                        .right_stream())
+                };
+                let (done, shown) =
+                    fetch(shown, spared, rest, &path, &self.key, &transfer, share).await?;
                 let kept = match self.may_keep(&shown, own, &path, &transfer).await {
                     true => Some(accept(&drawer, &shown, own).await?),
                     false => None,
@@ -186,7 +203,8 @@ impl Get {
             let fetched = async {
                 check_not_a_folder(name, &names)?;
                 let path = within(&self.path, name)?;
-                let (done, _) = fetch(receipt.clone(), None, rest, &path, &transfer, share).await?;
+                let (done, _) =
+                    fetch(receipt.clone(), None, rest, &path, &self.key, &transfer, share).await?;
                 transfer.show(done, &path, receipt, Some(&own.path))
             };
             let file = || format!("{} ({})", Place::of(receipt), own.path.display());
@@ -215,7 +233,7 @@ impl Get {
             let spared = own.as_ref().filter(|own| !self.accept_changes && !own.outdates(&receipt));
             let spared = spared.map(|own| &own.receipt);
             let (done, receipt) =
-                fetch(receipt.clone(), spared, rest, &path, &transfer, share).await?;
+                fetch(receipt.clone(), spared, rest, &path, &self.key, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
@@ -234,7 +252,7 @@ impl Get {
     ) -> bool {
         if let Some(Own { receipt: own, .. }) = own.filter(|_| !self.accept_changes)
             && matches!(likeness(own, shown), Likeness::Different | Likeness::Unknown)
-            && check_file(own.clone(), &transfer.checker, path).await.is_err()
+            && check_file_with_key(own.clone(), &transfer.checker, path, &self.key).await.is_err()
         {
             let warning = format!("warning: {}: {}", Place::of(own), other_bytes(own, shown));
             transfer.progress.aside(|| note(warning));
@@ -287,10 +305,10 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
 }
 
 /// Whether the file at `path` has exactly the bytes of this receipt.
-async fn holds(path: &Path, receipt: &Receipt, transfer: &Transfer) -> bool {
+async fn holds(path: &Path, receipt: &Receipt, key: &LabKey, transfer: &Transfer) -> bool {
     let size_bytes = receipt.claim.entry.size_bytes();
     path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
-        && check_file(receipt.clone(), &transfer.checker, path).await.is_ok()
+        && check_file_with_key(receipt.clone(), &transfer.checker, path, key).await.is_ok()
 }
 
 /// Asks `rest` only for what is not here yet. A file with the bytes of `spared` is not replaced.
@@ -300,17 +318,25 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     spared: Option<&Receipt>,
     rest: impl AsyncFnOnce(u64) -> Result<S>,
     path: &Path,
+    key: &LabKey,
     transfer: &Transfer,
     share: Share<'_>,
 ) -> Result<(Done, Receipt)> {
     let size_bytes = receipt.claim.entry.size_bytes();
-    if holds(path, &receipt, transfer).await {
+    // A draft that is whole would otherwise fail its check for want of the key, and be thrown away.
+    key.cipher(&receipt, 0)?;
+    if holds(path, &receipt, key, transfer).await {
         share.skip(size_bytes);
         return Ok((Done::Skipped, receipt));
     }
     if let Some(own) = spared.filter(|own| likeness(own, &receipt) != Likeness::Same) {
+        if path.exists() {
+            let advice =
+                "cannot tell if this would replace your own copy, so pass --accept-changes";
+            key.cipher(own, 0).context(advice)?;
+        }
         ensure!(
-            !holds(path, own, transfer).await,
+            !holds(path, own, key, transfer).await,
             "version {} has other bytes than your own copy, so {} was left \
              as it is. If it was meant to be overwritten, pass --accept-changes; if not, `put` it again",
             receipt.claim.entry.label.version_id(),
@@ -329,9 +355,12 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
         share.skip(draft.size_bytes);
     }
     if draft.size_bytes < size_bytes {
-        draft.extend(rest(draft.size_bytes).await?, &share).await?;
+        let mut cipher = key.cipher(&receipt, draft.size_bytes)?;
+        let plaintext =
+            |bytes: Bytes| cipher.as_mut().map_or(bytes.clone(), |it| it.applied_to(&bytes).into());
+        draft.extend(rest(draft.size_bytes).await?.map_ok(plaintext), &share).await?;
     }
-    Ok((Done::Fetched, draft.finish(receipt, &transfer.checker).await?))
+    Ok((Done::Fetched, draft.finish(receipt, &transfer.checker, key).await?))
 }
 
 #[cfg(test)]

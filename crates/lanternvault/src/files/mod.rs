@@ -11,6 +11,7 @@ mod drawer;
 mod get;
 mod kept;
 mod keyless;
+mod lab_key;
 mod local;
 mod log;
 mod ls;

@@ -19,6 +19,7 @@ use super::contents::{Likeness, likeness};
 use super::dates::{ask_for_calendar, ask_for_end, timestamp};
 use super::drawer::DrawerOption;
 use super::keyless::{KeylessReceipt, LIMITS, Shown, printable};
+use super::lab_key::{Encrypting, LabKey};
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
 use crate::output::{Output, count, note, one_line, size};
 
@@ -93,6 +94,8 @@ pub(crate) struct Verify {
     #[arg(long, value_name = "HEX", value_parser = parse_sha256)]
     sha256: Option<Sha256>,
     #[command(flatten)]
+    key: LabKey,
+    #[command(flatten)]
     trust: Trust,
 }
 
@@ -124,7 +127,7 @@ impl Verify {
         let saved = receipt.claim.entry.label.sha256;
         ensure!(self.sha256.is_none() || self.sha256 == saved, NO_SUCH_SHA256);
         if let Some(data) = &self.data {
-            check_bytes(&receipt, &checker, data)
+            check_bytes(&receipt, &checker, data, &self.key)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
         }
         let (calendar, present_end) =
@@ -293,15 +296,28 @@ pub(super) async fn check_file(
     checker: &Checker,
     path: &Path,
 ) -> Result<Receipt> {
-    let (checker, path) = (checker.clone(), path.to_owned());
-    let check = move || check_bytes(&receipt, &checker, &path).map(|()| receipt);
+    check_file_with_key(receipt, checker, path, &LabKey::default()).await
+}
+
+/// The same for a file that may have been saved with SSE-C.
+pub(super) async fn check_file_with_key(
+    receipt: Receipt,
+    checker: &Checker,
+    path: &Path,
+    key: &LabKey,
+) -> Result<Receipt> {
+    let (checker, path, key) = (checker.clone(), path.to_owned(), key.clone());
+    let check = move || check_bytes(&receipt, &checker, &path, &key).map(|()| receipt);
     daemon::blocking(check).await
 }
 
-fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> {
+fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path, key: &LabKey) -> Result<()> {
     let file =
         File::open(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
-    Ok(checker.verify_with_file(receipt, &file)?)
+    Ok(match key.cipher(receipt, 0)? {
+        Some(cipher) => checker.verify_with_data(receipt, Encrypting(file, cipher)),
+        None => checker.verify_with_file(receipt, &file),
+    }?)
 }
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.

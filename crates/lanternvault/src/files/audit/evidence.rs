@@ -10,6 +10,7 @@ use client::s3::S3;
 use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
+use metadata::encryption::encrypted_parts;
 use protocol::calls::report::Custody;
 use protocol::{Calendar, Certified, Receipt, Saved, SectorId, Sha256};
 use sha2::Digest;
@@ -250,6 +251,7 @@ impl Auditor {
         let finding = Finding {
             version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
+            needs_lab_key: !encrypted_parts(&entry.label).is_empty(),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
             checksums_checked: problem.is_none()
                 && (kept.is_some_and(|own| !own.is_unchecked) || hashed.is_some()),

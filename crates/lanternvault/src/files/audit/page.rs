@@ -117,6 +117,7 @@ fn row(file: &Finding) -> Markup {
                 Some(hash) => { br; code { "SHA-256 " (hash) } },
                 None => @if file.problem.is_none() { br; "It has no SHA-256, since no audit has read it." },
             }
+            @if file.needs_lab_key { br; "It is encrypted with the lab's own key, and its checksums are of the encrypted bytes." }
             @if file.sha256_certified { br; "The network certified this checksum when the file was saved." }
             @if let Some(computed) = file.sha256_computed {
                 br; "Computed from the bytes, read in full "

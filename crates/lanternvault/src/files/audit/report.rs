@@ -49,6 +49,8 @@ pub(super) struct Finding {
     pub(super) listed: bool,
     pub(super) version: Option<String>,
     pub(super) size_bytes: Option<u64>,
+    /// Whether it was saved with SSE-C. All its checksums are then those of its ciphertext.
+    pub(super) needs_lab_key: bool,
     /// Of each part, as the gateway wrote it in the receipt. Most files have one.
     pub(super) blake3: Vec<Checksum>,
     /// Of the whole file: the one that it was saved with, or else one that an audit computed.

@@ -1,0 +1,21 @@
+# SSE-C: files that only a lab's own key opens
+
+**The problem.** The catalogue, the gateway's key or a receipt opened any file, and nothing could be erased. A lab's only remedy was rclone's `crypt`.
+
+| option | verdict |
+|---|---|
+| Wrap each part's key with the lab's | It adds no cipher. But the spool, the read cache and every hash would still be of the plaintext. Checking a receipt, rescuing a file and saving a part again after its request has ended would all need the key, which the gateway must not keep |
+| **Encrypt the body as it arrives, and treat the ciphertext as the file** | Built. Nothing below the intake changed, so nothing there can leak. It costs one more pass over the bytes |
+
+The smaller choices:
+
+- **AES-256-CTR, with no tag.** Sizes and ranges stay as they are, and a receipt's hashes already cover the ciphertext and the salts. A tag would stop only a gateway that alters a file later, and the lab's own receipt shows that.
+- **A random salt for each sending.** A nonce made from the part's number would repeat if the part were replaced with other bytes.
+- **The ETag is a keyed hash of the plaintext.** A hash of the ciphertext would differ at each retry. A write-only key's retry would then be refused as an overwrite, and a first attempt that arrived late would change a part's ETag behind its client. It is not a keyed MD5, since it decides whether two writes are the same, and MD5 collisions can be made. Its key includes the file's name, so it does not link equal files.
+- **Checksums are masked.** Stock clients send a CRC with every body, and one in the catalogue would confirm a guess at a small file. A completion with checksums therefore needs the key, as it does on S3.
+- **`get` decrypts on the lab's machine,** so the key is not sent again. To check a local file against a receipt, it encrypts it again.
+
+Reading the code turned up two traps. A copy that asks for a new checksum used to store the plaintext's MD5 as its ETag, so such a copy is now encrypted afresh. And two receipts counted as the same if their ciphertext was, so a gateway could have swapped the salts unnoticed.
+
+Not built: `lanternvault put` with a key, and wiping keys from the gateway's memory, where the HTTP library's buffers hold them too.
+
