@@ -7,13 +7,16 @@ use cheat::{Treachery, corrupt};
 use futures::future::join_all;
 use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
 use protocol::{Action, LaneTerms, Profile};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+use rig::{
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
 
 use crate::cheating_lanes::{is_locked, kept, signed_by_all};
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, Scene, placed};
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
+use crate::rollbacks::marks_of;
 use crate::verifiers::wait_until_it_answers;
 
 const JOURNAL: [&str; 2] = ["secrets/lanes.sqlite", "secrets/lanes.sqlite-wal"];
@@ -93,6 +96,45 @@ async fn a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_
     assert_a_rebuild_finds(&rig, &files).await;
 }
 
+#[tokio::test]
+async fn verifiers_whose_ledger_has_gone_on_without_their_votes_stop_until_those_are_back() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    let paths = Vec::from_iter(verifiers.iter().flat_map(|it| JOURNAL.map(|name| it.file(name))));
+    let read = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap_or_default()));
+    let write = |all: Vec<_>| paths.iter().zip(all).for_each(|(to, it)| fs::write(to, it).unwrap());
+    join_all(verifiers.iter().map(Process::freeze)).await;
+    let older = read();
+    verifiers.iter().for_each(Process::resume);
+    let files = save_some(&rig, "file").await;
+
+    let (nodes, gateway) = (rig.nodes(), &rig.gateways()[0]);
+    join_all(nodes.iter().chain([gateway]).map(Process::kill)).await;
+    for verifier in &verifiers {
+        let height = || verifier.metric("verifier_confirmed_height");
+        let witnessed = height().await;
+        wait_for("later blocks", async || height().await > witnessed + 4.0).await;
+    }
+    join_all(verifiers.iter().map(Process::kill)).await;
+    let latest = read();
+    write(older);
+    let marks = marks_of(&rig, gateway);
+    join_all(verifiers.iter().chain([gateway]).map(Process::restart)).await;
+    // They wait for a node, so they close no lane before they have seen the gateway's marks.
+    for verifier in marks.iter().map(|mark| rig.process(&mark.author)) {
+        wait_for("a mark", async || verifier.log().contains("a witness has shown a mark")).await;
+    }
+    join_all(nodes.iter().map(Process::restart)).await;
+    let has_stopped =
+        |it: &&Process| it.pid().is_none() && it.log().contains("lost votes in lanes");
+    wait_for("a quorum to stop", async || verifiers.iter().filter(has_stopped).count() >= 3).await;
+
+    join_all(verifiers.iter().filter(|it| it.pid().is_some()).map(Process::kill)).await;
+    write(latest);
+    join_all(verifiers.iter().map(Process::restart)).await;
+    assert_a_rebuild_finds(&rig, &files).await;
+}
+
 async fn receipts_stand_against(treachery: Treachery) {
     let rig = three_nodes().start().await;
     let liar = &rig.verifiers()[0];
@@ -125,11 +167,14 @@ async fn bad_shares_and_an_invented_tip_change_nothing() {
 /// A new lane, and its first batch, which has a receipt.
 async fn lane_with_a_receipt(scene: &Scene) -> (LaneTerms, MaskBatch) {
     let payer = &scene.payer;
-    let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
-    let first = payer.sign(&terms, None, 2);
-    payer.send(&terms, &first).await.unwrap();
-    assert!(payer.has_receipt(&first).await);
-    (terms, first)
+    // Like a gateway, it takes another lane if a busy machine misses the first challenge's deadline.
+    wait_for_some("a receipt", async || {
+        let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
+        let first = payer.sign(&terms, None, 2);
+        payer.send(&terms, &first).await.unwrap();
+        payer.has_receipt(&first).await.then_some((terms, first))
+    })
+    .await
 }
 
 #[tokio::test]

@@ -61,7 +61,7 @@ pub(crate) async fn wait_until_the_loss_is_reported(rig: &Rig) {
 }
 
 /// The marks on a witness's disk, in the order of the verifiers.
-fn marks_of(rig: &Rig, witness: &Process) -> Vec<Signed<LogMark>> {
+pub(crate) fn marks_of(rig: &Rig, witness: &Process) -> Vec<Signed<LogMark>> {
     let kept = LogWitness::open(&witness.data_dir, &rig.network().genesis().key);
     rig.verifiers().iter().filter_map(|verifier| kept.mark_of(verifier.id)).collect()
 }

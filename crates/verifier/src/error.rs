@@ -44,6 +44,14 @@ pub enum Error {
          by receipt or through a read-only gateway, and save them to a new network"
     )]
     Forked(u64),
+    /// The ledger has gone on without votes in lanes that a quorum may have given.
+    #[error(
+        "a witness shows that this verifier has lost votes in lanes, and too few others answer. If \
+         they are only down, start it again with them. If 2f+1 say this, the ledger has forked, and \
+         may lack files that have receipts: stop all verifiers and bring back their latest \
+         `secrets_dir`. If those are lost, see docs/operations/deploy.md"
+    )]
+    LanesForked,
     /// The verifier last ran under rules that this build cannot upgrade from.
     #[error(
         "this verifier's ledger is under rules {0}, and release {release} opens only those under \

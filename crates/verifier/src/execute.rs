@@ -205,7 +205,7 @@ async fn execute(
         for (&peer, &theirs) in announcements.borrow_and_update().iter() {
             publisher.agreement.hear(peer, theirs);
         }
-        shared.witnesses.check(handle, blocks.anchor(), &shared.lanes).await?;
+        shared.witnesses.check(handle, blocks.anchor(), shared).await?;
         publisher.publish(&ledger)?;
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);

@@ -64,7 +64,7 @@ impl Shared {
 
     /// The head, if we have a seat and no witness has shown that it is out of date.
     pub(crate) fn seated_head(&self) -> Option<Arc<Head>> {
-        self.head().filter(|it| it.seat.is_some() && it.ledger.height() >= self.witnesses.height())
+        self.head().filter(|it| it.seat.is_some() && self.witnesses.allow(it.ledger.height()))
     }
 
     /// The head, if it is fit to answer from.

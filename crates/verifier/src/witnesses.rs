@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use client::Network;
@@ -24,7 +24,6 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
 use crate::Error;
-use crate::lanes::Lanes;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
@@ -34,6 +33,8 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 const SAMPLE_PAUSE: Duration = Duration::from_millis(500);
 /// A running gateway calls each verifier at least this often while it gets no answer.
 const GATEWAYS_CALL_WITHIN: Duration = Duration::from_secs(2);
+/// How long a verifier that may be on a fork looks for others that are not.
+const DOUBT_PATIENCE: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The lowest are kept, since those are checked first. Witnesses show the others again.
 const MAX_UNCHECKED: usize = 64;
@@ -50,6 +51,7 @@ pub(crate) struct Witnesses {
     writing: tokio::sync::Mutex<()>,
     added: Notify,
     height: AtomicU64,
+    is_in_doubt: AtomicBool,
     pub(crate) run: u64,
     /// The last marks that we have signed, lowest first.
     recent: Mutex<VecDeque<Mark>>,
@@ -68,6 +70,7 @@ impl Witnesses {
         Ok(Self {
             file,
             height: marks.last().map_or(0, |mark| mark.statement.height).into(),
+            is_in_doubt: false.into(),
             unchecked: marks.into(),
             writing: <_>::default(),
             added: Notify::new(),
@@ -79,6 +82,11 @@ impl Witnesses {
     /// The height below which nothing may be answered.
     pub(crate) fn height(&self) -> u64 {
         self.height.load(Ordering::Relaxed)
+    }
+
+    /// Whether we may answer from the block at this height.
+    pub(crate) fn allow(&self, height: u64) -> bool {
+        height >= self.height() && !self.is_in_doubt.load(Ordering::Relaxed)
     }
 
     /// Signs a mark on a block that we are about to answer from.
@@ -126,7 +134,7 @@ impl Witnesses {
         &self,
         consensus: &Handle,
         executed: &Anchor,
-        lanes: &Lanes,
+        shared: &Shared,
     ) -> Result<(), Error> {
         let lowest = || lock(&self.unchecked).first().map(|mark| mark.statement);
         while let Some(mark) = lowest().filter(|mark| mark.height <= executed.height()) {
@@ -135,10 +143,32 @@ impl Witnesses {
                 self.save().await?;
                 return Err(Error::Forked(mark.height));
             }
-            lanes.check_against(&mark, self.run);
+            // The block comes first, or a mark from a fork would cost every verifier its true journal.
+            if shared.lanes.lacks_writes_of(&mark, self.run) {
+                if executed.height().max(shared.watermark.height()) > mark.height {
+                    self.rule_out_a_fork(shared).await?;
+                }
+                shared.lanes.give_up_journal().await;
+                self.is_in_doubt.store(false, Ordering::Relaxed);
+            }
             lock(&self.unchecked).retain(|other| other.statement != mark);
         }
         Ok(())
+    }
+
+    /// The ledger has gone on without some of our votes in lanes. If 2f+1 verifiers have forgotten
+    /// theirs, it may have closed a lane without a receipt's batch. The same witness silences all of
+    /// those, so f+1 others that still answer rule that out.
+    async fn rule_out_a_fork(&self, shared: &Shared) -> Result<(), Error> {
+        self.is_in_doubt.store(true, Ordering::Relaxed);
+        self.save().await?;
+        tokio::time::sleep(GATEWAYS_CALL_WITHIN).await;
+        let others_go_on = async {
+            while !peers_are_answering(shared).await {
+                tokio::time::sleep(SAMPLE_PAUSE).await;
+            }
+        };
+        tokio::time::timeout(DOUBT_PATIENCE, others_go_on).await.map_err(|_| Error::LanesForked)
     }
 
     /// Takes in a genuine mark, and says whether it is new.
@@ -238,8 +268,9 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     }
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
+        && !shared.lanes.lacks_writes_of(&mark.statement, witnesses.run)
     {
-        shared.lanes.check_against(&mark.statement, witnesses.run);
+        // The witness then drops this mark, so a journal that was given up for it must be gone.
         shared.lanes.synced().await;
         return true;
     }

@@ -8,7 +8,7 @@ use protocol::calls::verifier::Submit;
 use protocol::{
     Action, Committee, Credits, Effect, Rejection, SectorId, Signed, Transaction, Window,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Network, NoAnswer, PATIENCE_SLOTS};
 
@@ -55,7 +55,6 @@ impl Network {
     /// costs nothing, so this can be repeated after any failure.
     pub async fn renew(&self, sector: SectorId, ends: Window) -> Result<Credits, SubmitError> {
         let profile = &self.genesis().profile;
-        let deadline = Instant::now() + profile.slot() * profile.append_ticks;
         let mut second_looks = 0..SECOND_LOOKS;
         loop {
             let found = self.ask(&Locate(sector), self.patience()).await?;
@@ -65,10 +64,6 @@ impl Network {
             match self.submit_and_spread(Action::Renew { sector, ends }).await {
                 Ok(Effect::Paid(price)) => return Ok(price),
                 Ok(_) => return Err(SubmitError::Rejected(Rejection::Malformed)),
-                // The ledger takes no renewal while a neighbour's file is being added.
-                Err(SubmitError::Rejected(Rejection::Busy)) if Instant::now() < deadline => {
-                    sleep(profile.slot()).await;
-                }
                 // It says this too if someone else has just renewed the sector as far.
                 Err(SubmitError::Rejected(Rejection::Malformed))
                     if second_looks.next().is_some() =>

@@ -86,23 +86,23 @@ impl Lanes {
         self.has_votes.notify_one();
     }
 
-    /// Gives up the journal if a genuine mark of ours shows that it has lost writes. Its block must be on
-    /// our log, or a mark from a fork would cost every verifier its true journal.
-    pub(crate) fn check_against(&self, mark: &LogMark, our_run: u64) {
+    /// Whether a genuine mark of ours shows that the journal has lost writes.
+    pub(crate) fn lacks_writes_of(&self, mark: &LogMark, our_run: u64) -> bool {
         let (id, writes_by_run) = &self.found;
         let kept = writes_by_run.get(&mark.run).copied().unwrap_or_default();
-        if mark.run != our_run && mark.journal == *id && mark.writes > kept {
-            self.step(|voter| {
-                if voter.journal() == *id {
-                    tracing::error!(
-                        "this verifier's votes in lanes have been rolled back, so it takes no part in \
-                         the lanes that are unclosed. If more than f verifiers say so, stop them all \
-                         and bring back their latest `secrets_dir`"
-                    );
-                    voter.restart_journal(rand::random());
-                }
-            });
-        }
+        mark.run != our_run
+            && mark.journal == *id
+            && mark.writes > kept
+            && self.step(|voter| voter.journal() == *id)
+    }
+
+    pub(crate) async fn give_up_journal(&self) {
+        tracing::error!(
+            "this verifier's votes in lanes have been rolled back, so it takes no part in the lanes \
+             that are unclosed"
+        );
+        self.step(|voter| voter.restart_journal(rand::random()));
+        self.synced().await;
     }
 
     fn group(&self, sector: SectorId) -> &Notify {
