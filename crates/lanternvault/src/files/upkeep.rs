@@ -109,9 +109,14 @@ impl Upkeep {
     /// Whether a whole copy of a file that was just paid for passed its latest challenge, on a node
     /// that is answering. Unlike [`Self::keeps`], it does not wait for a sweep after an outage.
     pub(super) async fn has_a_copy_of(&self, footprint: &Footprint) -> Result<bool> {
-        let give_up_at = Instant::now() + ASK_TIMEOUT;
+        let (give_up_at, mut is_first_doubt) = (Instant::now() + ASK_TIMEOUT, true);
         loop {
             match self.health.is_kept(footprint).await {
+                // Receipts go on while the ledger lags. If that catches up during the check, the
+                // file's proofs look old beside the network's.
+                Ok(false) if std::mem::take(&mut is_first_doubt) => {
+                    sleep(self.network.genesis().profile.slot()).await;
+                }
                 Err(HealthError::NotProving(NotProving(Stale::Unswept(_)))) => return Ok(true),
                 // After an outage, an upload can finish before the first slot does.
                 Err(_) if Instant::now() < give_up_at => {
