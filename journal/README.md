@@ -241,3 +241,4 @@ These are fixed, or went with the code that had them:
 - [The gateway's side of lanes](lanes-at-the-gateway.md)
 - [Object Lock: keeping a version whatever a stolen key does](object-lock.md)
 - [SSE-C: files that only a lab's own key opens](customer-keys.md)
+- [Closing a lane that too few verifiers remember](stranded-lanes.md)

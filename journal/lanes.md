@@ -24,7 +24,7 @@ Only the last was built, so the trips are counted and not measured.
 | A lock certificate signs the heads of four hash chains | The ledger rebuilds them from about 135 bytes a batch, and checks one signature for up to 256 batches and none of the nodes' | |
 | The ledger picks the pads | A node that promised them would need another trip, and promises that expire | A node that has lost its pad must freeze the lane |
 | The ledger certifies a lane's batch only once it is sealed | A lock certificate does not show that the first challenge was passed. Certifying whatever is kept would give a receipt for a copy that failed it | Masked shares come only from verifiers' journals. See below |
-| Consensus holds back the last step of a handover until no lane is left | Closing lanes when a newcomer is named would stop uploads for as long as that newcomer stays away. While it is held, the deciding dealer's log is ignored and proposed again, so anchors keep their format | Uploads pause while lanes close and reopen |
+| Consensus holds back the last step of a handover until no lane needs its tips | Closing lanes when a newcomer is named would stop uploads for as long as that newcomer stays away. The deciding dealer's log is kept meanwhile | Uploads pause while lanes close and reopen |
 | A verifier announces its journal's id, naming the one that it replaces | The ledger then knows which lanes it may have forgotten, and an old announcement cannot be replayed. A replacement counts once a window | A Byzantine verifier can freeze all lanes that often |
 | A tip with a false certificate is not counted as an empty one | If an honest verifier ever sent one, counting it could close the lane without a receipt's batch | That verifier is not heard again in that lane |
 | Only the unclosed lane's own segment cannot be overdue | If an open lane excused its whole replica, a busy sector would never have to seal | |
@@ -36,13 +36,25 @@ No rule of the design has proved wrong so far. Release 0.1's ledger has no lanes
 **Wrong guesses.** Renewing the rent moved a segment's `due` without telling its nodes, which the random histories caught. The attack's judge first reported 34 breaches in 400 seeds, all of them its own:
 it missed that one `Commit` can lock several batches, and it expected a close despite a lost journal and a liar that the ledger had stopped hearing.
 
+An independent check found two more. A held handover dropped the deciding dealer's log, so a dealer that lied or restarted kept every lane from opening: two of five handovers stopped all uploads in its run.
+And a renewal just after a sector's first receipt was rejected as if the term were over.
+
+## A first timing
+
+Release builds across regions, on 32 cores without AVX-512. Each ran three times, alternately, for 30 s after 50 s of settling. One run with lanes was stopped before its read-back.
+
+| | p50 | p99 |
+|---|---|---|
+| lanes | 0.241, 0.242, 0.241 s | 0.87, 1.00, 0.88 s |
+| ordered appends | 0.86 s | 1.29, 1.37, 1.30 s |
+
 ## How it is checked
 
 | check | what is real | what it covers |
 |---|---|---|
 | `ledger/tests/rules/lanes.rs`, and `assert_lane` after every step of the random histories | the ledger | ten ways to freeze, false tips, withheld tips, repair, the end of a term, leases, handovers, journals, hoarding, single pages |
-| `sim/tests/model_of_a_lane.rs` | nothing | every order of two levels of forks, among four verifiers |
-| `cargo xtask sim --lane` | the ledger, `Voter`, signatures and openings | an owner, three nodes and f verifiers that fork, commit to false pages, borrow certificates, ask again and lie in tips, with power cuts around each sync and a lost journal |
+| `sim/tests/model_of_a_lane.rs` | nothing | every order of two levels of forks, among four verifiers, and [stranded lanes](stranded-lanes.md) |
+| `cargo xtask sim --lane` | the ledger, `Voter`, signatures and openings | an owner, three nodes and f verifiers that fork, commit to false pages, borrow certificates, ask again and lie in tips, with power cuts around each sync, a lost journal, and a demand, takeover, renewal, lost replica or handover between any two messages |
 | `cargo xtask sim` | those, the rounds and the gateway's planner | no honest node faulted, no refused batch kept, and recovery, under the usual storms |
 
 The simulations count shares, and then sign with the whole key. So they do not cover combining shares, some of which are bad.

@@ -23,8 +23,13 @@ A lost or damaged journal is easy: the verifier draws a new id, and the ledger e
 [Marks](bug-short-rollback-unnoticed.md) named only blocks, and a receipt now runs ahead of those, so the short rollback would have been back for anything shorter than a block.
 
 A mark therefore also counts the journal's writes in this run, and the journal keeps each run's count. Our first idea was one count for all runs. It fails if a verifier is rolled back, writes past the old count, and restarts before a witness calls.
-A verifier that is shown more writes than it has treats its journal as lost. If more than f do, their lanes stay unclosed: clients get errors, and nothing is contradicted.
+A verifier that is shown more writes than it has treats its journal as lost. If more than f do, their lanes are [stranded](stranded-lanes.md).
 We first compared the writes before the block. But after a fork, when the latest folders return, witnesses show marks from runs that those journals never saw, and all would have been discarded.
+
+That was too little when the witness came late. A test of rollbacks failed once in the whole suite, and in one of ten repeats: the receipt had needed no block, so all four logs were whole.
+The verifiers gave up their journals and went on, in one case after closing the lane without the batch. We first took the silence in their logs for a deadlock.
+Stopping every verifier that learns this late would also stop one that was rolled back alone. Counting them on the ledger would stop a network for good, even if the journals came back.
+So such a verifier falls silent, and goes on only if f+1 others still answer, which they cannot if 2f+1 were shown the same.
 
 Nodes get a mark with each lock share, so the three nodes of a batch now hold evidence of it before its receipt exists.
 
@@ -47,9 +52,14 @@ They do not cover the wait for the sync itself, which is outside `Voter`.
 - The first verifier answered none of the ledger's questions about lanes, so nothing could be saved. The unit tests do not use the router, and the first test with a real committee found it.
 - Six tests with a lying verifier showed its cheating friend passing every window. The friend dropped its first listed replica, which could now be an unused lane, and so lacked nothing.
 
+## A false copy
+
+With ordered appends verifiers fetched each masked batch, and a false one cost collateral. An opening that fits the commitment and the pad but not the batch shows the same, and no damage to a disk produces one.
+Anyone can spoil a right opening's last path, though. So a verifier accuses a node only if the opening came on that node's own connection, and the ledger waits for f+1. Signing each `Open` would have cost every batch.
+A cheater can still withhold the opening, as it could withhold the batch before.
+
 ## What remains
 
-- If more than f journals are lost, or put back while no block is, their lanes never close, and the next takeover of their owners' keys waits for ever. There is no way back yet.
-- Receipt shares count against a caller's 64 KiB/s of unpaced replies, so a busy gateway's will wait for a share of the uplink. Nothing here has been timed.
-- No test cuts a real verifier's power around these syncs, and no unit test reaches the bound of 256 batches. No test on real processes has a liar withhold its tip while another verifier is cut off.
-- `tools/chaos` has not been run on lanes.
+- Power cuts around each sync are only simulated. On processes the verifiers are killed together, which loses no written byte.
+- More than f journals that are put back before any witness calls can give stale tips. The verifiers stop once 2f+1 have learned of it, and not if fewer have.
+- A false chunk that a later slot draws is an ordinary fault, with no forfeit of its own.

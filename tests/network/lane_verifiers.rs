@@ -255,13 +255,16 @@ async fn a_disputed_lane_holds_up_no_handover_and_the_treasury_closes_it() {
 
 #[tokio::test]
 async fn receipts_stand_when_one_verifier_is_gone_for_good_and_another_loses_its_journal() {
-    let rig = three_nodes().start().await;
-    let (verifiers, files) = (rig.verifiers(), save_some(&rig, "before").await);
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (rig, verifiers) = (&scene.rig, scene.rig.verifiers());
+    let (terms, first) = lane_with_a_receipt(&scene).await;
     join_all(verifiers[..2].iter().map(Process::kill)).await;
     fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
     verifiers[0].restart().await;
-    wait_until_it_answers(&rig, &verifiers[0]).await;
+    wait_until_it_answers(rig, &verifiers[0]).await;
     rig.replace_verifier(&verifiers[1]).await;
-    assert_a_rebuild_finds(&rig, &files).await;
-    save_some(&rig, "after").await;
+    assert_eq!(scene.payer.close_lane(terms.id).await, kept(&[&first]));
+    let sector = scene.payer.locate(terms.id.sector).await.unwrap();
+    scene.keeps(&sector, placed(&first), &first.bytes).await;
+    lane_with_a_receipt(&scene).await;
 }
