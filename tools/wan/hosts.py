@@ -5,7 +5,7 @@ import subprocess
 from argparse import Namespace
 from collections import Counter
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,8 @@ class Host:
     role: str
     region: int
     index: int
-    pid: int | None = None
+    # Of its role, once that has been started.
+    pid: int = field(init=False)
 
     @property
     def address(self) -> str:

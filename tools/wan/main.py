@@ -10,8 +10,10 @@ import os
 import shlex
 import signal
 import sys
+import time
 from pathlib import Path
 
+import faults
 import workloads
 from network import running
 
@@ -23,6 +25,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("workloads", nargs="*", metavar="WORKLOAD")
     for flag, default, text in [
         ("seconds", 120, "how long each open-loop workload lasts"),
+        ("settle", 0, "how many seconds the open network is left idle before the first workload"),
+        ("nice", 0, "of each role's scheduling group; lower it if the machine has other work"),
         ("nodes", 16, "how many"),
         ("verifiers", 4, "how many"),
         ("gateways", 1, "how many; the lab is beside the first, and spreads its requests over all"),
@@ -39,6 +43,7 @@ def parse() -> argparse.Namespace:
         ("real-seal", "use production's seal, and not an insecure one of one round"),
         ("stock-tcp", "leave out the TCP settings of docs/operations/deploy.md"),
         ("postgres", "put the gateways in one region, with one catalogue in PostgreSQL"),
+        ("stages", "have the roles log each batch's stages, and report where the slow ones lost their time"),
         ("keep", "keep the network's folder at the end"),
     ]:
         parser.add_argument(f"--{flag}", action="store_true", help=text)
@@ -48,6 +53,8 @@ def parse() -> argparse.Namespace:
         ("set", "ROLE:KEY=VALUE", "add a top-level line to each configuration of a role"),
     ]:
         parser.add_argument(f"--{flag}", action="append", default=[], metavar=form, help=text)
+    text = "each has an equal part of an open-loop workload, and is mended halfway through it"
+    parser.add_argument("--fault", action="append", default=[], choices=faults.ALL, help=text)
     options = parser.parse_intermixed_args()
     if unknown := set(options.workloads) - set(workloads.ALL):
         parser.error(f"there is no workload {unknown.pop()}; choose from {', '.join(workloads.ALL)}")
@@ -60,12 +67,15 @@ def main() -> None:
     options = parse()
     for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
         signal.signal(number, lambda *_: sys.exit("stopped"))
+    if options.stages:
+        os.environ["RUST_LOG"] = "info,commonware=warn,stages=debug"
     with running(options) as network:
         if not options.workloads:
             lab = shlex.join(network.lab.command())
             print(f"source {network.layout}/env; export AWS_EC2_METADATA_DISABLED=true LAB='{lab}'", flush=True)
             while True:
                 signal.pause()
+        time.sleep(options.settle)
         reports = {name: workloads.ALL[name](network, options) for name in options.workloads}
     print(json.dumps(reports))
     sys.exit(not all(report["ok"] for report in reports.values()))

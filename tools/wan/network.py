@@ -24,6 +24,8 @@ class Network:
     binary: Path
     hosts: list[Host]
     forwarder_pid: int
+    cleanup: ExitStack
+    nice: int
 
     @property
     def lab(self) -> Host:
@@ -38,6 +40,13 @@ class Network:
         exported = dict(word.split("=", 1) for word in words if "=" in word)
         return {**os.environ, **exported, "AWS_EC2_METADATA_DISABLED": "true"}
 
+    def start(self, host: Host) -> None:
+        config = self.layout / host.name / "config.toml"
+        argv = host.command(self.binary, host.role, "run", "--config", config, "--log", config.with_name("log"))
+        with open(config.with_name("stderr"), "a") as errors:
+            host.pid = spawn(self.cleanup, argv, stdout=subprocess.DEVNULL, stderr=errors).pid
+        Path(f"/proc/{host.pid}/autogroup").write_text(str(self.nice))
+
 
 @contextmanager
 def running(options: Namespace) -> Iterator[Network]:
@@ -47,7 +56,8 @@ def running(options: Namespace) -> Iterator[Network]:
         if not options.keep:
             cleanup.callback(shutil.rmtree, folder)
         hosts = plan(options)
-        network = Network(folder, options.binary.resolve(), hosts, wire(cleanup, hosts, folder, options))
+        forwarder_pid = wire(cleanup, hosts, folder, options)
+        network = Network(folder, options.binary.resolve(), hosts, forwarder_pid, cleanup, options.nice)
         postgres = start_postgres(cleanup, folder) if options.postgres else None
         machines = write_machines(network, postgres, options)
 
@@ -57,7 +67,8 @@ def running(options: Namespace) -> Iterator[Network]:
 
         layout("write")
         for host in hosts[1:]:
-            start_role(cleanup, network, host, options)
+            configure(network, host, options)
+            network.start(host)
         layout("open")
         yield network
 
@@ -102,7 +113,7 @@ def write_machines(network: Network, postgres: str | None, options: Namespace) -
     return machines
 
 
-def start_role(cleanup: ExitStack, network: Network, host: Host, options: Namespace) -> None:
+def configure(network: Network, host: Host, options: Namespace) -> None:
     config = network.layout / host.name / "config.toml"
     text = config.read_text()
     # Each node would otherwise count every core of this machine as its own.
@@ -111,6 +122,3 @@ def start_role(cleanup: ExitStack, network: Network, host: Host, options: Namesp
         if role == host.role:
             text = f"{line}\n" + re.sub(rf"(?m)^{line.split('=')[0].strip()} ?=.*\n", "", text)
     config.write_text(text)
-    argv = host.command(network.binary, host.role, "run", "--config", config, "--log", config.with_name("log"))
-    with open(config.with_name("stderr"), "w") as errors:
-        host.pid = spawn(cleanup, argv, stdout=subprocess.DEVNULL, stderr=errors).pid

@@ -16,7 +16,7 @@ ROLES = ["gateway", "node", "verifier"]
 Totals = dict[str, Counter[str]]
 
 
-def field(pid: int | None, file: str, name: str) -> int:
+def field(pid: int, file: str, name: str) -> int:
     return int(re.findall(rf"(?m)^{name}:\s*(\d+)", Path(f"/proc/{pid}/{file}").read_text())[0])
 
 
@@ -25,14 +25,19 @@ def ticks(pid: int) -> int:
     return int(user) + int(system)
 
 
+def wires(network: Network) -> dict[str, dict[str, int]]:
+    """The forwarder's counters, by host."""
+    rows = struct.iter_unpack(f"{len(COUNTERS)}Q", (network.folder / "counters").read_bytes())
+    return {host.name: dict(zip(COUNTERS, row, strict=True)) for host, row in zip(network.hosts, rows, strict=True)}
+
+
 def totals(network: Network) -> Totals:
     """Sums each role's counters since the network started."""
     roles: Totals = defaultdict(Counter)
-    wires = struct.iter_unpack(f"{len(COUNTERS)}Q", (network.folder / "counters").read_bytes())
-    for host, values in zip(network.hosts, wires, strict=True):
+    for host, counters in zip(network.hosts, wires(network).values(), strict=True):
         for role in host.role, "wires":
-            roles[role].update(dict(zip(COUNTERS, values, strict=True)))
-        if host.pid:
+            roles[role].update(counters)
+        if host is not network.lab:
             roles[host.role].update(ticks=ticks(host.pid), written=field(host.pid, "io", "write_bytes"))
     roles["wires"]["ticks"] = ticks(network.forwarder_pid)
     return roles

@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+import math
 import os
 import random
 import re
@@ -10,10 +11,13 @@ import sys
 import tempfile
 import time
 from argparse import Namespace
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import faults
+import stages
 import usage
 from network import Network
 
@@ -22,6 +26,7 @@ Report = dict[str, Any]
 # What is kept of the load generator's report.
 TOTALS = ["saved_bytes", "filled", "lost_files", "honest_faults"]
 LATENCIES = ["receipts", "receipts_to_64_kib", "receipts_near_1_mib", "receipts_near_8_mib", "all_reads", "cold_reads"]
+TARGET_S = 0.35
 
 
 def small(network: Network, options: Namespace) -> Report:
@@ -34,6 +39,29 @@ def day(network: Network, options: Namespace) -> Report:
     return fleet(network, options, f"--seconds={options.seconds} --mean-kib=781 --sigma=2 --burst=8 --surges")
 
 
+def mib1(network: Network, options: Namespace) -> Report:
+    """600 uploads a minute of 1 MiB each, and as many reads"""
+    return fleet(network, options, f"--seconds={options.seconds} --mean-kib=1024 --sigma=0 --uploads=600 --reads=600")
+
+
+def mib8(network: Network, options: Namespace) -> Report:
+    """120 uploads a minute of 8 MiB each, and as many reads"""
+    return fleet(network, options, f"--seconds={options.seconds} --mean-kib=8192 --sigma=0 --uploads=120 --reads=120")
+
+
+def idle(network: Network, options: Namespace) -> Report:
+    """one upload of 16 KiB with curl, after --seconds without any request"""
+    environment = network.environment()
+    bucket = f"{environment['AWS_ENDPOINT_URL']}/idle-{random.getrandbits(64):x}"
+    user = "{AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}".format_map(environment)
+    curl = ["curl", "-fsS", "-XPUT", "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", user, "-w", "%{time_total}"]
+    curl += ["--noproxy", "*", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--data-binary", "@-"]
+    subprocess.check_output(network.lab.command(*curl, bucket), input=b"")
+    time.sleep(options.seconds)
+    took = subprocess.check_output(network.lab.command(*curl, f"{bucket}/file"), input=os.urandom(16 << 10))
+    return {"receipt_s": float(took), "ok": True}
+
+
 def fill(network: Network, options: Namespace) -> Report:
     """as many files of 2 MiB as the network will take, and no reads"""
     return fleet(network, options, f"--fill-seconds={options.seconds} --waiting-mib=512")
@@ -41,20 +69,34 @@ def fill(network: Network, options: Namespace) -> Report:
 
 def large(network: Network, _options: Namespace) -> Report:
     """`put` and `get` of one file of 1.6 GB"""
-    return put_and_get(network, [1_600_000_000])
+    return put_and_get(network, [1_600_000_000], lambda verb: [network.binary, verb])
 
 
 def folder(network: Network, _options: Namespace) -> Report:
     """`put` and `get` of 10,000 files that average 16 KiB"""
-    return put_and_get(network, [round(random.lognormvariate(9.2, 1)) for _ in range(10_000)])
+    return put_and_get(network, small_sizes(10_000), lambda verb: [network.binary, verb])
 
 
-ALL: dict[str, Callable[[Network, Namespace], Report]] = {it.__name__: it for it in [small, day, fill, large, folder]}
+def sync(network: Network, _options: Namespace) -> Report:
+    """`aws s3 sync` of 1,000 such files, there and back, with the `aws` on the PATH and its default settings"""
+    argv = network.lab.command("aws", "s3", "mb", "s3://timed")
+    subprocess.run(argv, env=network.environment(), stdout=subprocess.DEVNULL, check=True)
+    return put_and_get(network, small_sizes(1000), lambda _verb: ["aws", "s3", "sync"])
+
+
+ALL: dict[str, Callable[[Network, Namespace], Report]] = {
+    it.__name__: it for it in [small, day, mib1, mib8, idle, fill, large, folder, sync]
+}
+
+
+def small_sizes(count: int) -> list[int]:
+    return [round(random.lognormvariate(9.2, 1)) for _ in range(count)]
 
 
 def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     """The costs count until every byte is sealed, and leave out the reading back that follows."""
-    argv = [options.fleet, network.layout, "--hurry", *arguments.split()]
+    listed, began = network.folder / "receipts.json", time.time()
+    argv = [options.fleet, network.layout, "--hurry", f"--small-receipts={listed}", *arguments.split()]
     argv += ["--shared-catalogue"] if options.postgres else []
     before = sealed = usage.totals(network)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
@@ -62,6 +104,9 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     with subprocess.Popen(network.lab.command(*argv), env=network.environment(), **pipes) as process:
         try:
             for line in process.stdout or []:
+                if line.startswith("the traffic is running"):
+                    began = time.time()
+                    faults.inflict(network, options.fault, options.seconds / max(1, len(options.fault)))
                 if line.startswith("reading back"):
                     sealed = usage.totals(network)
                 if found := re.match(r"(?:.*, after: )?({.*)", line):
@@ -73,6 +118,21 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
             process.kill()
     if report.get("saved_bytes"):
         report["costs"] = usage.report(network, before, sealed, report["saved_bytes"])
+        report |= over_time(json.loads(listed.read_text()), options)
+        if options.stages:
+            report["stages"] = stages.report(network.layout, began)
+    return report
+
+
+def over_time(receipts: list[tuple[float, float | None]], options: Namespace) -> Report:
+    """How many small receipts missed the target in each second, and their p50, p99 and longest under each fault."""
+    timed = [(at, took or math.inf) for at, took in receipts]
+    slow = Counter(int(at) for at, took in sorted(timed) if took > TARGET_S)
+    report: Report = {"slow_by_second": " ".join(f"{second}:{count}" for second, count in slow.items())}
+    for number, fault in enumerate(options.fault):
+        times = sorted(took for at, took in timed if at * len(options.fault) // options.seconds == number)
+        ranked = [times[math.ceil(len(times) * part) - 1] for part in [0.5, 0.99, 1]]
+        report.setdefault("faults", []).append([fault, *(round(it, 3) if it < math.inf else None for it in ranked)])
     return report
 
 
@@ -87,7 +147,7 @@ def summary(report: Report) -> Report:
     return kept
 
 
-def put_and_get(network: Network, sizes: list[int]) -> Report:
+def put_and_get(network: Network, sizes: list[int], command: Callable[[str], list[object]]) -> Report:
     with tempfile.TemporaryDirectory(dir=network.folder) as scratch:
         sent, back, url = Path(scratch, "sent"), Path(scratch, "back"), f"s3://timed/{random.getrandbits(64):x}/"
         sent.mkdir()
@@ -97,7 +157,7 @@ def put_and_get(network: Network, sizes: list[int]) -> Report:
 
         report: Report = {}
         for verb, source, target in ("put", sent, url), ("get", url, back):
-            argv, began = network.lab.command(network.binary, verb, source, target), time.monotonic()
+            argv, began = network.lab.command(*command(verb), source, target), time.monotonic()
             if subprocess.run(argv, env=network.environment(), cwd=scratch, stdout=subprocess.DEVNULL).returncode:
                 return {**report, "ok": False}
             took_s = time.monotonic() - began

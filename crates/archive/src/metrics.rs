@@ -83,6 +83,8 @@ impl Metrics {
         let last = stages.max_by_key(|StageTimes([.., (_, certified)])| *certified);
         if let Some(last) = last {
             last.observe(began, &self.stage_seconds);
+            let [waiting, moving, mask, checked, certified] = last.seconds(began).map(|it| it.1);
+            tracing::debug!(target: "stages", waiting, moving, mask, checked, certified, "receipt");
         }
     }
 
@@ -93,12 +95,18 @@ impl Metrics {
 }
 
 impl StageTimes {
-    fn observe(self, mut since: Instant, seconds: &StageSeconds) {
-        for (stage, end) in self.0 {
-            let took = end.saturating_duration_since(since);
-            seconds.get_or_create(&[("stage", stage)]).observe(took.as_secs_f64());
-            since += took;
+    fn observe(self, since: Instant, histograms: &StageSeconds) {
+        for (stage, seconds) in self.seconds(since) {
+            histograms.get_or_create(&[("stage", stage)]).observe(seconds);
         }
+    }
+
+    fn seconds(self, mut since: Instant) -> [(&'static str, f64); 5] {
+        self.0.map(|(stage, end)| {
+            let took = end.saturating_duration_since(since);
+            since += took;
+            (stage, took.as_secs_f64())
+        })
     }
 }
 

@@ -72,6 +72,7 @@ impl Driver {
             _ = own.set(header.hash());
             let header = Signed::new(header, &self.network.genesis().key, self.network.key());
 
+            tracing::debug!(target: "stages", ?lane, index, bytes = bytes.len(), "sent");
             let (masked, checked) = (OnceLock::new(), OnceLock::new());
             let deliver = async {
                 tokio::select! {
@@ -112,6 +113,7 @@ impl Driver {
                 ("checked", checked),
                 ("certified", Instant::now()),
             ]);
+            tracing::debug!(target: "stages", ?lane, index, "saved");
             self.metrics.saved_batches.inc();
             self.metrics.saved_bytes.inc_by(batch.size_bytes() as u64);
             if batch.size_bytes() > LONG_BATCH_BYTES {

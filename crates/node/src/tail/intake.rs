@@ -32,6 +32,7 @@ impl TailKeeper {
         call: MaskBatch,
     ) -> Result<Signed<Committed>, NodeError> {
         let header = call.header.statement;
+        log_stage(header.lane, header.index, "arrived");
         let lane = self.lane_of(caller, header.lane).await?;
         if lane.await_place(&header).await? {
             self.check_capacity(&lane)?;
@@ -65,6 +66,7 @@ impl TailKeeper {
             Signed::new(committed, &self.network.genesis().key, self.network.key())
         };
         lane.commit(header.index, sign).await?;
+        log_stage(header.lane, header.index, "signed");
         tokio::spawn(self.carry(lane, header.index));
         Ok(())
     }
@@ -111,8 +113,10 @@ impl TailKeeper {
         let trips = async {
             let chain = |first| lane.signed(first, index);
             let lock = self.network.lock_batch(&lane.terms, chain, index).await?;
+            log_stage(lane.terms.id, index, "locked");
             let open = self.open(&lane, lock).await?;
             self.network.open_batch(&lane.terms, &open).await?;
+            log_stage(lane.terms.id, index, "opened");
             Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
         };
         // The lock waits for the slowest node's bytes, and a lane fills for half a window at most.
@@ -218,6 +222,10 @@ impl TailKeeper {
         let permit = self.verifiers.of(verifier).pads.permit((), &self.queue).await?;
         Ok(blocking(move || permit.run(|| self.masked.pads.read_whole(key))).await?.into())
     }
+}
+
+fn log_stage(lane: LaneId, index: u32, stage: &str) {
+    tracing::debug!(target: "stages", ?lane, index, "{stage}");
 }
 
 fn key_of(lane: &Lane, header: &BatchHeader) -> BatchKey {

@@ -16,7 +16,7 @@ use futures::future::{OptionFuture, join_all};
 use load::reading::{ReadPlan, ReadSet, Readings};
 use load::sealing::{SealWatcher, sealing_timeout, until_all_is_sealed};
 use load::standard::{count_pads, faults, mean_stages_at};
-use load::{FILES_BEFOREHAND, Files, Latency, Placement, Record, Traffic, Workload};
+use load::{FILES_BEFOREHAND, Files, Latency, Outcome, Placement, Record, Sample, Traffic, Workload};
 use protocol::SecretKey;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -55,6 +55,10 @@ struct Options {
     /// At the end, have the last segments sealed at once, and not after half a window.
     #[arg(long)]
     hurry: bool,
+    /// Write when each upload of up to 64 KiB was due and how long it took to this file, as pairs
+    /// of seconds in JSON. One that was not saved took `null`.
+    #[arg(long, value_name = "FILE")]
+    small_receipts: Option<PathBuf>,
     /// The URLs of the metrics of gateways and verifiers, whose mean stage times are then reported.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     metrics: Vec<String>,
@@ -86,11 +90,17 @@ async fn main() -> Result<()> {
 
     let (reads, receipts) = (record.all_reads(), Latency::of(&record.uploads));
     let [small_receipts, large_receipts] = record.uploads_by_size().map(|it| Latency::of(&it));
+    let smallest = record.uploads_of(..=64 << 10);
+    if let Some(file) = &options.small_receipts {
+        let took = |it: &Sample| (it.outcome == Outcome::Right).then_some(it.took.as_secs_f64());
+        let pairs = Vec::from_iter(smallest.iter().map(|it| (it.at.as_secs_f64(), took(it))));
+        fs::write(file, serde_json::to_vec(&pairs)?)?;
+    }
     let mut report = json!({
         "readings": readings,
         "saved_bytes": run.filling.bytes() + run.read_set.bytes() + run.traffic.bytes(),
         "receipts": receipts,
-        "receipts_to_64_kib": Latency::of(&record.uploads_of(..=64 << 10)),
+        "receipts_to_64_kib": Latency::of(&smallest),
         "receipts_near_1_mib": Latency::of(&record.uploads_of(768 << 10..=1280 << 10)),
         "receipts_near_8_mib": Latency::of(&record.uploads_of(6 << 20..=10 << 20)),
         "receipts_to_8_mib": small_receipts,
