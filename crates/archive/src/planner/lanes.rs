@@ -341,6 +341,7 @@ impl Sectors {
     pub(super) fn lane_closed(&mut self, id: LaneId, is_empty: bool) {
         let sector = self.open.get_mut(&id.sector).filter(|it| it.segments == id.segment);
         let Some(sector) = sector else { return };
+        sector.cut_short += u32::from(matches!(sector.lane, Lane::Filling { .. }));
         (sector.segments, sector.lane) = (id.segment + 1, Lane::NONE);
         if is_empty || sector.segments >= self.profile.sector_segments {
             self.open.remove(&id.sector);

@@ -22,6 +22,9 @@ const IDLE_SECTORS: usize = 24;
 const MAX_IDLE_SECTORS: usize = 192;
 /// On a busy network any node is late now and then, which is no reason to pay for another sector.
 const TOLERATED_STRIKES: u32 = 1;
+/// Any of a lane's nodes may freeze it, and is then paid for a whole segment. We cannot tell who did,
+/// so we leave the sector once that has happened so often.
+const MAX_CUT_SHORT: u32 = 2;
 
 pub(super) struct Sectors {
     pub(super) nodes: Nodes,
@@ -46,6 +49,8 @@ pub(super) struct Sector {
     pub(super) lane: Lane,
     /// How many times in a row the ledger has not opened its lane.
     pub(super) failures: u32,
+    /// How many of its lanes someone else has closed while we were filling them.
+    pub(super) cut_short: u32,
 }
 
 impl Sectors {
@@ -129,7 +134,7 @@ impl Sectors {
             let is_outdated = is_idle
                 && sector.seal != self.current_seal
                 && self.nodes.have(&sector.nodes, &self.current_seal, Pads::Any);
-            is_dead || is_outdated
+            is_dead || is_outdated || (is_idle && sector.cut_short >= MAX_CUT_SHORT)
         };
         self.open.extract_if(.., is_spent).map(|(id, _)| id).collect()
     }
@@ -167,7 +172,8 @@ impl Sectors {
     pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS], seal: seal::Params) {
         self.opening = self.opening.saturating_sub(1);
         self.too_few_nodes = false;
-        self.open.insert(id, Sector { nodes, seal, segments: 0, lane: Lane::NONE, failures: 0 });
+        let lane = Lane::NONE;
+        self.open.insert(id, Sector { nodes, seal, segments: 0, lane, failures: 0, cut_short: 0 });
     }
 
     pub(super) fn not_opened(&mut self, too_few_nodes: bool, now: Duration) {

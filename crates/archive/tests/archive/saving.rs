@@ -181,6 +181,7 @@ async fn with_no_free_pad_a_small_file_is_refused_and_a_large_one_waits() {
     }
     until(|| rig.archive.writer(TENANT, 5).err() == Some(SaveError::Busy)).await;
     assert_eq!(saved_batches(&rig), 0);
+    assert!(!rig.archive.ready());
 
     rig.standin.change(|world| world.free_pads = PADS);
     rig.assert_holds(&large.await.unwrap(), &bytes).await;

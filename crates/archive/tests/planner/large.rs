@@ -69,7 +69,7 @@ fn a_large_file_fills_a_thin_uplink_and_leaves_a_share_to_small_ones() {
     let small_files = steady(LAB, 5.0, SMALL_FILES, seconds(200));
     let run = Run::of(shape, 1, &[], [small_files, large_files(1, 4 * GIB)].concat());
     assert!(rate(&run) >= 12.0);
-    assert!(run.p99(LAB) <= ms(1500));
+    assert!(run.p99(LAB) <= ms(1000));
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn heavy_tailed_files_get_prompt_receipts_even_beside_large_ones() {
     for beside in [Vec::new(), large_files(4, GIB)] {
         let run =
             Run::of(two_core_nodes(48), 1, &[], [heavy_tailed(30.0, seconds(90)), beside].concat());
-        assert!(run.p99(LAB) <= seconds(3));
+        assert!(run.p99(LAB) <= ms(2500));
         assert!(run.disk_ratio() <= 3.5);
     }
 }
@@ -85,7 +85,7 @@ fn heavy_tailed_files_get_prompt_receipts_even_beside_large_ones() {
 #[test]
 fn many_tenants_share_a_real_day_or_three_times_that() {
     let tenants = [LAB, OTHER, "c", "d", "e", "f", "g", "h"];
-    for (per_second, target) in [(100.0, seconds(3)), (300.0, seconds(5))] {
+    for (per_second, target) in [(100.0, ms(2500)), (300.0, ms(4500))] {
         let mut load = heavy_tailed(per_second, seconds(60));
         load.iter_mut().zip(tenants.iter().cycle()).for_each(|(file, name)| file.tenant = name);
         let run = Run::of(cheap_seal(), 1, &[], load);

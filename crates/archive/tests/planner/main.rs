@@ -167,7 +167,7 @@ fn at_the_standard_rate_a_file_seldom_waits_and_segments_are_full() {
     let cases = [
         (one_machine(), 1000..32_000, ms(250)),
         (one_machine(), SMALL_FILES, ms(250)),
-        (four_regions(), SMALL_FILES, ms(1250)),
+        (four_regions(), SMALL_FILES, ms(400)),
     ];
     for (shape, sizes, target) in cases {
         let run = Run::of(shape, 1, &[], steady(LAB, 83.0, sizes, seconds(120)));
@@ -179,16 +179,30 @@ fn at_the_standard_rate_a_file_seldom_waits_and_segments_are_full() {
 #[test]
 fn very_small_files_at_the_standard_rate_wait_little_for_large_segments() {
     let run = Run::of(four_regions(), 1, &[], steady(LAB, 83.0, 1000..32_000, seconds(300)));
-    assert!(run.p99(LAB) <= ms(1250));
+    assert!(run.p99(LAB) <= ms(400));
     assert!(run.disk_ratio() <= 4.0);
 }
 
 #[test]
 fn a_light_load_fills_few_segments_at_once() {
-    for sizes in [SMALL_FILES, 1000..20_000] {
+    // Each file has a batch to itself, which is rounded up to whole pages.
+    for (sizes, disk_ratio) in [(SMALL_FILES, 3.5), (1000..20_000, 4.0)] {
         let run = Run::of(four_regions(), 1, &[], steady(LAB, 250.0 / 60.0, sizes, seconds(1700)));
-        assert!(run.p99(LAB) <= ms(1500));
-        assert!(run.disk_ratio() <= 6.0);
+        assert!(run.p99(LAB) <= ms(400));
+        assert!(run.disk_ratio() <= disk_ratio);
+    }
+}
+
+#[test]
+fn a_node_that_freezes_its_lanes_cannot_sell_a_segment_for_each_file() {
+    for node in 0..12 {
+        let faults = [(Fault::Greedy(node), seconds(0)..seconds(1000))];
+        let shape = Shape { nodes: 12, pads: 256, ..four_regions() };
+        let segment_bytes = shape.profile.segment_bytes();
+        let run = Run::of(shape, 1, &faults, steady(LAB, 0.2, 1000..20_000, seconds(300)));
+        run.p99(LAB);
+        let segments = run.network.disk_bytes() / segment_bytes / protocol::REPLICAS;
+        assert!(segments <= 8, "{} files took {segments} segments", run.files.len());
     }
 }
 

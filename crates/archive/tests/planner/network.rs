@@ -45,6 +45,8 @@ pub(crate) enum Fault {
     Dawdling(usize),
     /// The node signs, and never answers a first challenge.
     Evasive(usize),
+    /// The node freezes each of its lanes soon after the first batch.
+    Greedy(usize),
     Halted,
     /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
     SealChanged,
@@ -358,6 +360,9 @@ impl Network {
             }
             let faults = [Fault::Killed, Fault::Paused, Fault::Evasive];
             let nodes = self.sectors[id.sector.0 as usize].nodes;
+            if nodes.into_iter().any(|node| self.has(Fault::Greedy(node))) {
+                self.after(2 * ordering, Step::CloseLane(id));
+            }
             let fails = nodes.into_iter().any(|node| faults.iter().any(|it| self.has(it(node))));
             // One that misses its first challenge is certified only once it is sealed.
             let wait = match fails || self.random.random_bool(mishaps) {

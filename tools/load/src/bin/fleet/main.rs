@@ -16,7 +16,9 @@ use futures::future::{OptionFuture, join_all};
 use load::reading::{ReadPlan, ReadSet, Readings};
 use load::sealing::{SealWatcher, sealing_timeout, until_all_is_sealed};
 use load::standard::{count_pads, faults, mean_stages_at};
-use load::{FILES_BEFOREHAND, Files, Latency, Outcome, Placement, Record, Sample, Traffic, Workload};
+use load::{
+    FILES_BEFOREHAND, Files, Latency, Outcome, Placement, Record, Sample, Traffic, Workload,
+};
 use protocol::SecretKey;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
