@@ -35,6 +35,10 @@ const FIRST_GUESS: Duration = Duration::from_millis(200);
 /// A node that has taken bytes this lately is still being sent its batch. TCP may pause for as long
 /// on a full link.
 const MOVING: Duration = Duration::from_secs(3);
+/// The batches of a silent node go elsewhere, but its lanes have this much longer to finish them.
+const SILENT_GRACE: Duration = Duration::from_secs(4);
+/// How often the wait for a batch that no node has signed for may double.
+const MAX_BACKOFF: u32 = 4;
 const RELAY_SLACK: Duration = Duration::from_millis(100);
 
 pub(super) struct Flights {
@@ -47,6 +51,9 @@ pub(super) struct Flights {
     depth: Depth,
     delivery: Delivery,
     watched_at: Duration,
+    /// When all three nodes are late the cause is probably common to all lanes, and a second copy would
+    /// add to it. So each such batch doubles the wait for the next, and each prompt one halves it.
+    backoff: u32,
     /// A batch that has no receipt so many ticks after it was masked has missed its first challenge.
     challenge_ticks: u32,
 }
@@ -84,6 +91,8 @@ struct Attempt {
     began: Duration,
     /// Whether a full link has held it up.
     is_congested: bool,
+    /// Whether one of its nodes does not answer probes.
+    is_stalled: bool,
     /// Whether its lane has closed.
     is_closed: bool,
     phase: Phase,
@@ -131,6 +140,7 @@ impl Flights {
             depth: Depth::new(profile.segment_bytes()),
             delivery: Delivery::default(),
             watched_at: Duration::ZERO,
+            backoff: 0,
             challenge_ticks: profile.deadline_ms.div_ceil(profile.slot_ms) + 1,
         }
     }
@@ -215,7 +225,7 @@ impl Flights {
         let mut unmet = Vec::new();
         for id in Vec::from_iter(stranded.map(|(id, _)| *id)) {
             let batch = &self.batches[&id];
-            let late = self.attempts_at(batch).filter(|it| matches!(it.phase, Phase::Masking(_)));
+            let late = self.attempts_at(batch).filter(|it| it.is_under_way());
             let late = Vec::from_iter(late);
             // A second copy is paid for, so it must avoid the nodes that hold up the first. For one that
             // is still taking the first, it would also halve the speed.
@@ -244,12 +254,13 @@ impl Flights {
             transfer.share_time(passed, streams);
             transfer.drain_time = transfer.drain_time.max(drain_time);
         }
-        let down = self.down_nodes(cx);
+        let [silent, down] = [Duration::ZERO, SILENT_GRACE].map(|grace| self.down_nodes(grace, cx));
         // By lane, whether the first batch that is not yet masked is late.
         let (mut firsts, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        for Attempt { batch, shape, to, began, is_congested, phase, .. } in
+        for Attempt { batch, shape, to, began, is_congested, is_stalled, phase, .. } in
             self.attempts.values_mut()
         {
+            *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key));
             match phase {
                 Phase::Abandoned | Phase::Kept => {}
                 _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),
@@ -268,9 +279,15 @@ impl Flights {
                     // It grows with each failure, so that a network that is only slow gets there.
                     let slack = (MASK_SLACK + shape.slow_transfer())
                         * (1 + batch.map_or(0, |it| it.history.failures));
-                    let allowed = self.timings[shape.timing_index()].mask * LATE_FACTOR + slack;
+                    let typical = self.timings[shape.timing_index()].mask;
+                    let allowed = match masking.transfer.first_signed_in {
+                        Some(quickest) => typical.max(quickest) * LATE_FACTOR + slack,
+                        None => (typical * LATE_FACTOR + slack) * (1 << self.backoff),
+                    };
                     let seats = masking.seats_behind(allowed, cx.now);
                     if !seats.is_empty() && !std::mem::replace(&mut masking.is_late, true) {
+                        self.backoff =
+                            MAX_BACKOFF.min(self.backoff + u32::from(seats.len() == REPLICAS));
                         cx.blame(to, seats, Offence::Delay, "a node is late to mask a batch");
                     }
                     if masking.is_late && batch.is_none() {
@@ -294,8 +311,8 @@ impl Flights {
         cx.sectors.nodes.laggards = late.flat_map(Attempt::unsigned_nodes).collect();
     }
 
-    /// The nodes in use that are down. A probe may be late behind a long batch, so that is allowed for.
-    fn down_nodes(&self, cx: &Context) -> BTreeSet<PublicKey> {
+    /// The nodes in use that have been down for `grace`. A probe may be late behind a long batch, so that is allowed for.
+    fn down_nodes(&self, grace: Duration, cx: &Context) -> BTreeSet<PublicKey> {
         let (nodes, mut delays) = (&cx.sectors.nodes, BTreeMap::<_, Duration>::new());
         if !nodes.most_are_up(cx.now) {
             return BTreeSet::new();
@@ -316,7 +333,7 @@ impl Flights {
             }
         }
         delays.retain(|key, delay| {
-            *delay < Duration::MAX && nodes.is_down_despite(key, *delay, cx.now)
+            *delay < Duration::MAX && nodes.is_down_despite(key, *delay + grace, cx.now)
         });
         delays.into_keys().collect()
     }
@@ -385,7 +402,10 @@ impl Flights {
                 masking.has_signed[seat] = true;
                 masking.transfer.first_signed_in.get_or_insert(cx.now - *began);
                 if masking.has_signed == [true; REPLICAS] {
-                    observe(&mut self.timings[shape.timing_index()].mask, cx.now - *began);
+                    let (typical, took) =
+                        (&mut self.timings[shape.timing_index()].mask, cx.now - *began);
+                    self.backoff = self.backoff.saturating_sub(u32::from(took <= *typical * 2));
+                    observe(typical, took);
                     *phase = Phase::Certifying(cx.tick);
                 }
                 return;
@@ -480,8 +500,16 @@ impl Flights {
             is_late: false,
         });
         let (shape, began) = (*shape, cx.now);
-        let sent =
-            Attempt { batch: id, shape, to, began, is_congested: false, is_closed: false, phase };
+        let sent = Attempt {
+            batch: id,
+            shape,
+            to,
+            began,
+            is_congested: false,
+            is_stalled: false,
+            is_closed: false,
+            phase,
+        };
         self.attempts.insert(attempt, sent);
     }
 
@@ -517,6 +545,11 @@ impl Attempt {
     /// Whether it is likely to give a receipt as soon as another would.
     fn is_promising(&self) -> bool {
         matches!(self.phase, Phase::Masking(Masking { is_late: false, .. }) | Phase::Certifying(_))
+            && !self.is_stalled
+    }
+
+    fn is_under_way(&self) -> bool {
+        matches!(self.phase, Phase::Masking(_) | Phase::Certifying(_))
     }
 
     fn unmasked_bytes(&self) -> usize {
@@ -558,7 +591,7 @@ impl Shape {
 }
 
 /// Updates a moving average, which one stall does not throw far off.
-fn observe(typical: &mut Duration, took: Duration) {
+pub(super) fn observe(typical: &mut Duration, took: Duration) {
     *typical = (*typical * 7 + took.min(*typical * 4 + Duration::from_millis(40))) / 8;
 }
 

@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use protocol::{Peer, PublicKey};
 
+use super::flights::observe;
+
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that leaves a probe unanswered for this long is taken to be down until it answers.
 const SILENCE: Duration = Duration::from_millis(750);
+/// If all nodes are slow, it has this many times as long as probes typically take.
+const SILENCE_FACTOR: u32 = 4;
 /// How long a node is avoided after holding up one batch. It doubles with each in a row.
 const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 8;
@@ -22,6 +26,7 @@ pub(super) struct Nodes {
     known: BTreeMap<PublicKey, Node>,
     /// How long the most free pads that a node has had is taken for the number that it owns.
     memory: Duration,
+    typical_probe: Duration,
     /// Those that hold up a batch at this moment.
     pub(super) laggards: BTreeSet<PublicKey>,
 }
@@ -72,7 +77,12 @@ pub(super) enum Offence {
 
 impl Nodes {
     pub(super) fn new(memory: Duration) -> Self {
-        Self { known: BTreeMap::new(), memory, laggards: BTreeSet::new() }
+        Self {
+            known: BTreeMap::new(),
+            memory,
+            typical_probe: Duration::ZERO,
+            laggards: BTreeSet::new(),
+        }
     }
 
     /// Returns those of these nodes that are to be probed now. Any other node is forgotten.
@@ -104,7 +114,9 @@ impl Nodes {
         now: Duration,
     ) {
         let node = self.known.entry(key).or_default();
-        node.probing_since = None;
+        if let Some(since) = node.probing_since.take().filter(|_| free_pads.is_some()) {
+            observe(&mut self.typical_probe, now - since);
+        }
         node.health = if free_pads.is_some() { Health::Up } else { Health::Down };
         let Some(free_pads) = free_pads else {
             return node.pads.values_mut().for_each(|stock| stock.free_pads = 0);
@@ -162,22 +174,25 @@ impl Nodes {
     }
 
     pub(super) fn are_up(&self, peers: &[Peer], now: Duration) -> bool {
-        self.all(peers, |node| node.health == Health::Up && !node.is_down(now))
+        self.all(peers, |node| node.health == Health::Up && !self.is_down(node, now))
     }
 
     /// Unlike the opposite of [`Nodes::are_up`], this is false while first probes are under way.
     pub(super) fn any_is_down(&self, peers: &[Peer], now: Duration) -> bool {
-        peers.iter().filter_map(|peer| self.known.get(&peer.key)).any(|node| node.is_down(now))
+        peers
+            .iter()
+            .filter_map(|peer| self.known.get(&peer.key))
+            .any(|node| self.is_down(node, now))
     }
 
     /// Whether a node is down, if its probe may have waited so long behind our other traffic.
     pub(super) fn is_down_despite(&self, key: &PublicKey, delay: Duration, now: Duration) -> bool {
-        self.known.get(key).is_some_and(|node| node.is_down(now.saturating_sub(delay)))
+        self.known.get(key).is_some_and(|node| self.is_down(node, now.saturating_sub(delay)))
     }
 
     /// If most nodes seem to be down, the fault is more likely our own.
     pub(super) fn most_are_up(&self, now: Duration) -> bool {
-        2 * self.known.values().filter(|node| node.is_down(now)).count() < self.known.len()
+        2 * self.known.values().filter(|node| self.is_down(node, now)).count() < self.known.len()
     }
 
     /// The most strikes of those of these nodes that are being avoided.
@@ -207,6 +222,11 @@ impl Nodes {
         self.known.len()
     }
 
+    fn is_down(&self, node: &Node, now: Duration) -> bool {
+        let silence = SILENCE.max(self.typical_probe * SILENCE_FACTOR);
+        node.health == Health::Down || node.probing_since.is_some_and(|at| at + silence <= now)
+    }
+
     fn all(&self, peers: &[Peer], test: impl Fn(&Node) -> bool) -> bool {
         peers.iter().all(|peer| self.known.get(&peer.key).is_some_and(&test))
     }
@@ -224,10 +244,6 @@ impl Stock {
 impl Node {
     fn stock(&self, seal: &seal::Params) -> Stock {
         self.pads.get(seal).copied().unwrap_or_default()
-    }
-
-    fn is_down(&self, now: Duration) -> bool {
-        self.health == Health::Down || self.probing_since.is_some_and(|at| at + SILENCE <= now)
     }
 }
 

@@ -301,6 +301,19 @@ fn a_batch_goes_round_more_stalling_nodes_than_it_has_hedges() {
 }
 
 #[test]
+fn when_every_node_is_slow_batches_are_left_to_finish() {
+    for (seed, each) in (0..12).zip([ms(300), ms(700), ms(1500)].into_iter().cycle()) {
+        let shape = Shape { nodes: 6, ..one_machine() };
+        let size_bytes = 32 * shape.profile.segment_bytes();
+        let faults = [(Fault::Starved(each), START..Duration::MAX)];
+        let run =
+            Run::of(shape, seed, &faults, vec![File { tenant: LAB, size_bytes, arrives: START }]);
+        let work = each * 33 * protocol::REPLICAS as u32;
+        assert!(run.p99(LAB) <= work * 3 / 2, "seed {seed}: {work:?} of work");
+    }
+}
+
+#[test]
 fn with_every_node_dead_files_are_refused_after_one_wait_and_saved_once_the_nodes_are_back() {
     let shape = one_machine();
     let wait = shape.profile.slot() * shape.profile.append_ticks + seconds(3);

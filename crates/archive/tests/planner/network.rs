@@ -47,6 +47,8 @@ pub(crate) enum Fault {
     Evasive(usize),
     /// The node freezes each of its lanes soon after the first batch.
     Greedy(usize),
+    /// All nodes share one core, on which each copy of a batch takes this long, and probes wait too.
+    Starved(Duration),
     Halted,
     /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
     SealChanged,
@@ -96,6 +98,7 @@ pub(crate) struct Network {
     shape: Shape,
     random: StdRng,
     steps: BTreeMap<(Duration, u64), Step>,
+    core_free_at: Duration,
     scheduled: u64,
     now: Duration,
     tick: Tick,
@@ -128,6 +131,7 @@ impl Network {
         let mut network = Self {
             random: StdRng::seed_from_u64(seed),
             steps: BTreeMap::new(),
+            core_free_at: Duration::ZERO,
             scheduled: 0,
             now: Duration::ZERO,
             tick: Tick(0),
@@ -180,6 +184,10 @@ impl Network {
             self.sent_in_vain += usize::from(to.nodes.iter().any(is_unanswering));
         }
         match command {
+            Command::Probe(node) if let Some(each) = self.starvation() => {
+                let wait = each.mul_f64(self.random.random_range(0.0..2.0));
+                self.after(round_trip + wait, Step::Probe(node.key.0[0].into()));
+            }
             Command::Probe(node) => self.after(round_trip, Step::Probe(node.key.0[0].into())),
             Command::OpenSector => self.after(3 * ordering, Step::Open),
             Command::CloseSector(sector) => self.after(ordering, Step::Close(sector)),
@@ -191,6 +199,12 @@ impl Network {
                 self.after(2 * ordering, Step::CloseLane(id));
             }
             Command::Pack { batch, pages, slices } => files.pack(batch, pages, &slices),
+            Command::Send { attempt, to, .. } if let Some(each) = self.starvation() => {
+                for seat in 0..REPLICAS {
+                    self.core_free_at = self.core_free_at.max(now) + each;
+                    self.at(self.core_free_at, Step::Mask { attempt, to: to.clone(), seat });
+                }
+            }
             Command::Send { attempt, batch, to, .. } if self.slow_links().next().is_some() => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
                 for seat in 0..REPLICAS {
@@ -399,6 +413,13 @@ impl Network {
 
     fn has(&self, fault: Fault) -> bool {
         self.faults.iter().any(|(it, during)| *it == fault && during.contains(&self.now))
+    }
+
+    fn starvation(&self) -> Option<Duration> {
+        self.faults.iter().find_map(|(fault, during)| match fault {
+            Fault::Starved(each) if during.contains(&self.now) => Some(*each),
+            _ => None,
+        })
     }
 
     fn slow_links(&self) -> impl Iterator<Item = crate::links::Link> {
