@@ -124,9 +124,10 @@ impl Charge {
         let mut held = lock(&self.budget.held);
         let most_bytes = match self.caller.1 {
             TrafficClass::Proof => self.budget.caller_bytes.min(PROOF_CALLER_BYTES),
-            TrafficClass::Control | TrafficClass::Bulk | TrafficClass::Lease => {
-                self.budget.caller_bytes
-            }
+            TrafficClass::Control
+            | TrafficClass::Bulk
+            | TrafficClass::Lease
+            | TrafficClass::Receipt => self.budget.caller_bytes,
         };
         if held.by_caller.get(&self.caller).unwrap_or(&0) + bytes > most_bytes {
             return false;

@@ -2,20 +2,26 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use protocol::{Call, Peer, SecretKey, TrafficClass};
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::congestion::{MAX_PADDING_BYTES, PADDING_CALL};
 use crate::error::unreachable;
 use crate::pool::{Pool, Sender};
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::wire::{self, BodyError};
 use crate::{Cookies, Error, Refusal, Transport, cookie};
+
+/// A longer request would hold up the receipts of small files.
+const MAX_RECEIPT_CLASS_BYTES: usize = 9 << 18;
 
 /// Calls peers under one key. Clones share their connections.
 ///
@@ -175,16 +181,44 @@ impl Client {
         if self.transport.is_some() {
             return Ok(());
         }
-        self.connection(peer, lane, timeout).await.map(drop)
+        self.connection(peer, lane, 0, timeout).await.map(drop)
+    }
+
+    /// Like [`Client::warm`], and also takes each new connection to a far peer through TCP's slow
+    /// start, by sending so much padding. A request of about that length then needs only one trip.
+    pub async fn widen(
+        &self,
+        peer: &Peer,
+        lane: TrafficClass,
+        bytes: usize,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        if self.transport.is_some() {
+            return Ok(());
+        }
+        let pad = |Sender { mut requests, inflow, is_narrow, .. }| async move {
+            if is_narrow.swap(false, Relaxed) {
+                let rest = vec![0; bytes.min(MAX_PADDING_BYTES)].into();
+                let request = post(PADDING_CALL, Outgoing { rest, progress: None })?;
+                let expected = inflow.expect(0);
+                requests.send_request(request).await.map_err(|error| interrupted(&error))?;
+                expected.end();
+            }
+            Ok(())
+        };
+        let all =
+            async { try_join_all(self.pool.get_all(peer, lane).await?.into_iter().map(pad)).await };
+        time::timeout(timeout, all).await.map_err(|_| Error::TimedOut)?.map(drop)
     }
 
     async fn connection(
         &self,
         peer: &Peer,
         lane: TrafficClass,
+        request_bytes: usize,
         wait: Duration,
     ) -> Result<Sender, Error> {
-        time::timeout(wait, self.pool.get(peer, lane)).await.map_err(unreachable)?
+        time::timeout(wait, self.pool.get(peer, lane, request_bytes)).await.map_err(unreachable)?
     }
 
     async fn exchange<C: Call>(
@@ -201,14 +235,18 @@ impl Client {
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();
+        let class = match C::CLASS {
+            TrafficClass::Receipt if body_bytes > MAX_RECEIPT_CLASS_BYTES => TrafficClass::Bulk,
+            class => class,
+        };
         let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
         if let Some(cookies) = &self.cookies {
             cookie::write(request.headers_mut(), &cookies.sent);
         }
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
-            let Sender { mut requests, inflow } =
-                self.connection(peer, C::CLASS, time_left()).await?;
+            let Sender { mut requests, inflow, .. } =
+                self.connection(peer, class, body_bytes, time_left()).await?;
             if let Some(progress) = &self.progress {
                 progress.note_connection(inflow.clone());
             }
@@ -246,7 +284,11 @@ fn request<C: Call>(body: Outgoing) -> Result<Request<Outgoing>, Refusal> {
     if body.rest.len() > C::MAX_REQUEST_BYTES {
         return Err(Refusal::TooLarge);
     }
-    let uri = format!("https://peer/{}", C::NAME.trim_start_matches('/'));
+    post(C::NAME, body)
+}
+
+fn post(name: &str, body: Outgoing) -> Result<Request<Outgoing>, Refusal> {
+    let uri = format!("https://peer/{}", name.trim_start_matches('/'));
     Request::post(uri).body(body).map_err(|_| Refusal::UnknownCall)
 }
 

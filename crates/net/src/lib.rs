@@ -29,6 +29,7 @@
 
 mod budget;
 mod client;
+mod congestion;
 mod cookie;
 mod error;
 mod homes;

@@ -10,7 +10,8 @@ use daemon::lock;
 use protocol::{Peer, TrafficClass};
 use tokio::sync::oneshot;
 
-pub(crate) type Link = (Peer, TrafficClass);
+/// The number tells a class's connections apart.
+pub(crate) type Link = (Peer, TrafficClass, usize);
 
 /// The look-ups under way, of which a link has at most one.
 #[derive(Clone, Default)]
@@ -19,7 +20,7 @@ pub(crate) struct Names(Arc<Mutex<HashSet<Link>>>);
 struct UnderWay(Names, Link);
 
 impl Names {
-    pub(crate) async fn look_up(&self, link @ (peer, _): &Link) -> io::Result<Vec<SocketAddr>> {
+    pub(crate) async fn look_up(&self, link @ (peer, ..): &Link) -> io::Result<Vec<SocketAddr>> {
         if let Ok(address) = peer.address.parse() {
             return Ok(vec![address]);
         }

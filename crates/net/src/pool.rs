@@ -1,13 +1,16 @@
-//! One connection for each peer and lane, dialled once however many callers wait for it.
+//! The connections for each peer and class, each dialled once however many callers wait for it.
 //!
 //! A task owns each connection from its dial to its close, so that a caller who gives up does not
 //! take the dial away from the others.
 
 use std::collections::HashMap;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use daemon::lock;
+use futures::future::try_join_all;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Peer, SecretKey, TrafficClass};
@@ -17,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::congestion::Congestion;
 use crate::error::unreachable;
 use crate::inflow::Inflow;
 use crate::names::{Link, Names};
@@ -26,12 +30,28 @@ use crate::{Error, tls, wire};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// Over a shorter round trip, slow start costs too little to send padding for.
+const FAR: Duration = Duration::from_millis(5);
+/// A request's headers and the end of its body may each take a packet.
+const OVERHEAD_BYTES: usize = 3000;
 
 /// What calls are made on.
 #[derive(Clone)]
 pub(crate) struct Sender {
     pub(crate) requests: http2::SendRequest<Outgoing>,
     pub(crate) inflow: Inflow,
+    /// Whether its peer is far, and it has not been sent padding.
+    pub(crate) is_narrow: Arc<AtomicBool>,
+    /// Kept only where there is a choice of connections.
+    socket: Option<Arc<OwnedFd>>,
+}
+
+impl Sender {
+    /// How much of a request would have to wait for acknowledgements.
+    fn excess_bytes(&self, request_bytes: usize) -> i64 {
+        let state = self.socket.as_ref().and_then(|socket| Congestion::of(socket).ok());
+        state.map_or(0, |it| ((request_bytes + OVERHEAD_BYTES) as i64 - it.room_bytes).max(0))
+    }
 }
 
 type Dialled = Option<Result<Sender, Error>>;
@@ -70,11 +90,35 @@ impl Pool {
         Self { dialler, links: Arc::default(), runtime: OnceLock::new() }
     }
 
-    /// The connection to a peer, dialling it if there is none alive.
-    pub(crate) async fn get(&self, peer: &Peer, lane: TrafficClass) -> Result<Sender, Error> {
-        let mut dialled = self.join_or_dial((peer.clone(), lane));
-        let outcome = dialled.wait_for(Option::is_some).await.ok().and_then(|d| d.clone());
-        outcome.unwrap_or_else(|| Err(unreachable("the dial was abandoned")))
+    /// The first connection to a peer that has room for a request, or else the one that has most.
+    pub(crate) async fn get(
+        &self,
+        peer: &Peer,
+        lane: TrafficClass,
+        request_bytes: usize,
+    ) -> Result<Sender, Error> {
+        let mut all = self.join_all(peer, lane);
+        let ready = all.iter().filter_map(|dialled| dialled.borrow().clone()?.ok());
+        match ready.min_by_key(|sender| sender.excess_bytes(request_bytes)) {
+            Some(sender) => Ok(sender),
+            None => outcome(all.swap_remove(0)).await,
+        }
+    }
+
+    /// Each of a class's connections to a peer.
+    pub(crate) async fn get_all(
+        &self,
+        peer: &Peer,
+        lane: TrafficClass,
+    ) -> Result<Vec<Sender>, Error> {
+        try_join_all(self.join_all(peer, lane).into_iter().map(outcome)).await
+    }
+
+    /// Dials those that are not alive.
+    fn join_all(&self, peer: &Peer, lane: TrafficClass) -> Vec<watch::Receiver<Dialled>> {
+        (0..connections(lane))
+            .map(|number| self.join_or_dial((peer.clone(), lane, number)))
+            .collect()
     }
 
     fn join_or_dial(&self, link: Link) -> watch::Receiver<Dialled> {
@@ -89,6 +133,11 @@ impl Pool {
         tokio::spawn(keep(self.dialler.clone(), Arc::downgrade(&self.links), link, publish));
         dialled
     }
+}
+
+async fn outcome(mut dialled: watch::Receiver<Dialled>) -> Result<Sender, Error> {
+    let outcome = dialled.wait_for(Option::is_some).await.ok().and_then(|d| d.clone());
+    outcome.unwrap_or_else(|| Err(unreachable("the dial was abandoned")))
 }
 
 /// The life of one connection. Calls in flight when it leaves the pool still run to their end.
@@ -124,11 +173,14 @@ async fn fall_idle(links: &Weak<Links>, link: &Link) {
 
 async fn dial(
     dialler: &Dialler,
-    link @ (peer, lane): &Link,
+    link @ (peer, lane, _): &Link,
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
     let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
     SockRef::from(&socket).set_tcp_notsent_lowat(wire::UNSENT_BYTES).map_err(unreachable)?;
+    let is_far = Congestion::of(&socket).map_err(unreachable)?.least_round_trip >= FAR;
+    let copy = (connections(*lane) > 1).then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));
+    let copy = copy.transpose().map_err(unreachable)?;
     let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
     let inflow = stream.inflow.clone();
     let (requests, connection) = http2::Builder::new(TokioExecutor::new())
@@ -145,7 +197,12 @@ async fn dial(
         .handshake(TokioIo::new(stream))
         .await
         .map_err(unreachable)?;
-    Ok((Sender { requests, inflow }, connection))
+    Ok((Sender { requests, inflow, is_narrow: Arc::new(is_far.into()), socket: copy }, connection))
+}
+
+fn connections(lane: TrafficClass) -> usize {
+    // Every 10 s, BBR cuts a busy connection's window to four packets for over 200 ms.
+    if lane == TrafficClass::Receipt { 2 } else { 1 }
 }
 
 fn idle_timeout(lane: TrafficClass) -> Duration {
@@ -154,7 +211,7 @@ fn idle_timeout(lane: TrafficClass) -> Duration {
             Duration::from_secs(90)
         }
         // A gateway may read from a node only now and then, and a dial adds two round trips.
-        TrafficClass::Bulk => Duration::from_secs(900),
+        TrafficClass::Bulk | TrafficClass::Receipt => Duration::from_secs(900),
     }
 }
 
@@ -164,6 +221,6 @@ fn ping_timeout(lane: TrafficClass) -> Duration {
         TrafficClass::Proof | TrafficClass::Control | TrafficClass::Lease => Duration::from_secs(5),
         // Here the answer waits behind the bytes that are on their way, so the socket ends the
         // connection instead, once no byte at all arrives.
-        TrafficClass::Bulk => Duration::from_secs(600),
+        TrafficClass::Bulk | TrafficClass::Receipt => Duration::from_secs(600),
     }
 }

@@ -10,6 +10,7 @@ use futures::future::{BoxFuture, FutureExt};
 use protocol::{Call, PublicKey, TrafficClass};
 use tokio::runtime::Handle;
 
+use crate::congestion::{MAX_PADDING_BYTES, PADDING_CALL};
 use crate::{CookieIssuer, Principal};
 
 /// An async function from the role's state, the caller and a call to that call's reply.
@@ -65,7 +66,14 @@ pub(crate) struct Route {
 impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// A router that serves nothing and trusts nobody.
     pub fn new(state: S) -> Self {
-        Self { state, routes: Routes::default() }
+        let padding = Route {
+            lane: TrafficClass::Receipt,
+            max_request_bytes: MAX_PADDING_BYTES,
+            allows: Box::new(|_| true),
+            start: Box::new(|_, _, _| Ok(async { Vec::new() }.boxed())),
+        };
+        let by_name = HashMap::from([(PADDING_CALL, padding)]);
+        Self { state, routes: Routes { by_name, ..Routes::default() } }
     }
 
     /// Serves a call to anyone.
@@ -163,7 +171,9 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
 impl Routes {
     /// A call is served only on its own lane, or a segment could be sent ahead of the proofs.
     pub(crate) fn find(&self, path: &str, lane: TrafficClass) -> Option<&Route> {
-        self.by_name.get(path.strip_prefix('/')?).filter(|route| route.lane == lane)
+        self.by_name.get(path.strip_prefix('/')?).filter(|route| {
+            route.lane == lane || (route.lane, lane) == (TrafficClass::Receipt, TrafficClass::Bulk)
+        })
     }
 
     pub(crate) fn trusts(&self, key: &PublicKey) -> bool {
@@ -189,7 +199,9 @@ impl Routes {
         bytes: usize,
     ) -> Option<Principal> {
         match lane {
-            TrafficClass::Control | TrafficClass::Bulk => self.pacing.as_ref()?(key, bytes),
+            TrafficClass::Control | TrafficClass::Bulk | TrafficClass::Receipt => {
+                self.pacing.as_ref()?(key, bytes)
+            }
             TrafficClass::Proof | TrafficClass::Lease => None,
         }
     }
@@ -200,7 +212,10 @@ impl Routes {
             TrafficClass::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
             TrafficClass::Lease => self.lease_runtime.as_ref(),
             TrafficClass::Control | TrafficClass::Bulk if trusted => self.trusted_runtime.as_ref(),
-            TrafficClass::Proof | TrafficClass::Control | TrafficClass::Bulk => None,
+            TrafficClass::Proof
+            | TrafficClass::Control
+            | TrafficClass::Bulk
+            | TrafficClass::Receipt => None,
         }
     }
 }

@@ -110,7 +110,7 @@ impl Server {
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
-        if lane == TrafficClass::Bulk {
+        if lane.has_long_bodies() {
             SockRef::from(&*stream.socket()).set_tcp_notsent_lowat(wire::UNSENT_BYTES)?;
         }
         let trusted = routes.trusts(&caller);

@@ -116,7 +116,7 @@ impl Session {
             .max_pending_accept_reset_streams(streams as usize)
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
             .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT);
-        if session.lane == TrafficClass::Bulk {
+        if session.lane.has_long_bodies() {
             builder.keep_alive_timeout(BULK_PING_TIMEOUT);
             // A reply's progress is counted as HTTP/2 takes it, so that must not run far ahead.
             builder.max_send_buf_size(wire::UNSENT_BYTES as usize);

@@ -30,8 +30,13 @@ const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
-const LANES: [TrafficClass; 4] =
-    [TrafficClass::Proof, TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Lease];
+const LANES: [TrafficClass; 5] = [
+    TrafficClass::Proof,
+    TrafficClass::Control,
+    TrafficClass::Bulk,
+    TrafficClass::Lease,
+    TrafficClass::Receipt,
+];
 
 fn alpn(lane: TrafficClass) -> &'static [u8] {
     match lane {
@@ -39,6 +44,7 @@ fn alpn(lane: TrafficClass) -> &'static [u8] {
         TrafficClass::Control => b"lanternvault/1/control",
         TrafficClass::Bulk => b"lanternvault/1/bulk",
         TrafficClass::Lease => b"lanternvault/1/lease",
+        TrafficClass::Receipt => b"lanternvault/1/receipt",
     }
 }
 
@@ -87,7 +93,7 @@ impl Connector {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             let inflow = Inflow::from_server(lane);
-            let silence = (lane == TrafficClass::Bulk).then(Silence::default);
+            let silence = lane.has_long_bodies().then(Silence::default);
             let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })

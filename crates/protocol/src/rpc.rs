@@ -29,6 +29,16 @@ pub enum TrafficClass {
     Bulk,
     /// The one question that every read through a gateway waits for.
     Lease,
+    /// The batches and votes that a receipt waits for. It has two connections, and leaves its longest
+    /// requests to [`Self::Bulk`].
+    Receipt,
+}
+
+impl TrafficClass {
+    /// Whether its bodies can take a slow link many seconds.
+    pub fn has_long_bodies(self) -> bool {
+        matches!(self, Self::Bulk | Self::Receipt)
+    }
 }
 
 /// Someone who can be called.

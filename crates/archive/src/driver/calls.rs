@@ -1,5 +1,6 @@
 //! The planner's commands as calls to nodes and verifiers. Nothing here decides anything.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ pub(crate) type Claim = Arc<dyn Fn(SectorId) -> BoxFuture<'static, bool> + Send 
 /// The planner acts on a late answer long before this.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const LANE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// What a lane's first batch may hold without waiting for TCP's slow start.
+const READY_BYTES: usize = 512 << 10;
 
 pub(super) async fn probe(network: &Network, node: &Peer) -> Option<Vec<(seal::Params, u32)>> {
     network.client().call(node, &FreePadsBySeal, PROBE_TIMEOUT).await.ok()
@@ -88,6 +91,12 @@ pub(super) fn announce_lane(network: &Network, lane: LaneId, nodes: [Peer; REPLI
         let client = network.client().clone();
         tokio::spawn(async move { client.call(&node, &ExpectLane(lane), PROBE_TIMEOUT).await });
     }
+}
+
+/// Keeps the connections to a lane's nodes ready for short batches and for long ones.
+pub(super) async fn keep_ready(network: &Network, nodes: &[Peer]) -> Infallible {
+    let keep = |class| network.keep_ready(nodes, class, READY_BYTES);
+    future::join(keep(TrafficClass::Receipt), keep(TrafficClass::Bulk)).await.0
 }
 
 /// Waits until a lane has closed, and says how many batches it may have kept.

@@ -347,10 +347,14 @@ impl Driver {
         if let Err(reason) = opened {
             return tracing::debug!(sector = %lane.sector, %reason, "cannot open a lane");
         }
-        calls::announce_lane(&self.network, lane, nodes);
+        calls::announce_lane(&self.network, lane, nodes.clone());
         let shared = lock(&self.state).lanes.entry(lane).or_default().clone();
         _ = shared.terms.set(calls::answer(&self.network, &TermsOf(lane)).await);
-        let kept = calls::kept_batches(&self.network, lane).await;
+        let kept = tokio::select! {
+            biased;
+            kept = calls::kept_batches(&self.network, lane) => kept,
+            never = calls::keep_ready(&self.network, &nodes) => match never {},
+        };
         self.tell(Event::LaneClosed { lane, kept });
         lock(&self.state).lanes.remove(&lane);
     }

@@ -1,21 +1,39 @@
 //! Trips 2 to 4 of a batch in a lane, which a node makes for itself and the owner's relay for all three.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
 use protocol::calls::verifier::Endorsed;
-use protocol::{Call, Certified, LaneTerms, Locked, Peer};
-use tokio::time::{Instant, sleep_until};
+use protocol::{Call, Certified, LaneTerms, Locked, Peer, TrafficClass};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Network;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const REDIAL_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(640);
+const WIDENING_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Network {
+    /// Keeps connections to these peers ready for requests of so many bytes, also after they restart.
+    pub async fn keep_ready(
+        &self,
+        peers: &[Peer],
+        class: TrafficClass,
+        bytes: usize,
+    ) -> Infallible {
+        loop {
+            let widen = |peer| self.client().widen(peer, class, bytes, WIDENING_TIMEOUT);
+            join_all(Vec::from_iter(peers.iter().map(widen))).await;
+            sleep(REDIAL_PAUSE).await;
+        }
+    }
+
     /// Sends batch `index` to every verifier, and combines its lock certificate. `chain` gives the
     /// batches from any earlier index up to it. This has no timeout of its own.
     pub async fn lock_batch(

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use net::{Client, Error, Limits, Refusal, Router};
-use protocol::{Peer, SecretKey};
+use protocol::{Peer, SecretKey, TrafficClass};
 use tokio::runtime::Builder;
 
 use crate::relay::Relay;
@@ -180,4 +180,37 @@ async fn a_connection_is_paced_only_until_its_reply_has_been_delivered() {
         assert_eq!(ask(client, &server.peer, Fetch(1000)).await.unwrap().len(), 1000);
     }
     assert_eq!(ask(&idle[0], &server.peer, Fetch(MIB)).await.unwrap().len(), MIB);
+}
+
+#[tokio::test]
+async fn requests_for_receipts_go_round_a_connection_that_has_no_room() {
+    let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
+    client.widen(&relay.peer, TrafficClass::Receipt, MIB, PATIENCE).await.unwrap();
+    relay.up_bytes.store(MIB / 2, SeqCst);
+    let mut calls = vec![call(&client, &relay.peer, Batch(zeros(MIB)))];
+    until(async || relay.blocked.load(SeqCst) > 0).await;
+    relay.up_bytes.store(usize::MAX, SeqCst);
+    // The first few fill the buffers of the connection that is blocked.
+    until(async || {
+        calls.push(call(&client, &relay.peer, Batch(zeros(MIB))));
+        calls.iter().any(|call| call.is_finished())
+    })
+    .await;
+    assert_eq!(select_all(calls).await.0.unwrap(), Ok(MIB));
+    assert_eq!(relay.opened.load(SeqCst), 2);
+}
+
+#[tokio::test]
+async fn a_long_request_for_a_receipt_takes_the_bulk_connection() {
+    let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
+    assert_eq!(ask(&client, &relay.peer, Batch(zeros(3 * MIB))).await, Ok(3 * MIB));
+    ask(&client, &relay.peer, Fetch(1)).await.unwrap();
+    assert_eq!(relay.opened.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn every_server_takes_padding_up_to_a_bound() {
+    let ((_, peer), client) = (serve(Limits::default()).await, stranger());
+    assert_eq!(ask(&client, &peer, Padding(zeros(MIB / 2))).await, Ok(()));
+    assert_eq!(ask(&client, &peer, Padding(zeros(2 * MIB))).await, Err(Refusal::TooLarge.into()));
 }

@@ -21,6 +21,8 @@ pub(crate) struct Relay {
     pub(crate) down_bytes: AtomicUsize,
     /// Whether it passes at most 16 MB/s each way.
     pub(crate) is_slow: AtomicBool,
+    /// How many connections have run out of bytes in one direction.
+    pub(crate) blocked: AtomicUsize,
     pub(crate) opened: AtomicUsize,
     pub(crate) closed: AtomicUsize,
 }
@@ -34,6 +36,7 @@ impl Relay {
             up_bytes: usize::MAX.into(),
             down_bytes: usize::MAX.into(),
             is_slow: false.into(),
+            blocked: 0.into(),
             opened: 0.into(),
             closed: 0.into(),
         });
@@ -55,8 +58,8 @@ impl Relay {
             let ((from_client, to_client), (from_server, to_server)) =
                 (client.split(), server.split());
             tokio::select! {
-                _ = pass(from_client, to_server, &self.up_bytes, &self.is_slow) => {}
-                _ = pass(from_server, to_client, &self.down_bytes, &self.is_slow) => {}
+                _ = pass(from_client, to_server, &self.up_bytes, &self) => {}
+                _ = pass(from_server, to_client, &self.down_bytes, &self) => {}
             }
         }
         self.closed.fetch_add(1, SeqCst);
@@ -67,14 +70,15 @@ async fn pass(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     allowance: &AtomicUsize,
-    is_slow: &AtomicBool,
+    relay: &Relay,
 ) -> std::io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let bytes @ 1.. = from.read(&mut buffer).await? {
         if allowance.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(bytes)).is_err() {
+            relay.blocked.fetch_add(1, SeqCst);
             std::future::pending::<()>().await;
         }
-        if is_slow.load(SeqCst) {
+        if relay.is_slow.load(SeqCst) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         to.write_all(&buffer[..bytes]).await?;

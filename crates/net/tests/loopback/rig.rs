@@ -38,6 +38,8 @@ call!(Echo(Bytes) -> Bytes, "echo", Bulk, 9 * MIB);
 call!(Fetch(usize) -> Bytes, "fetch", Bulk, 64 * MIB);
 call!(PacedFetch(usize) -> Bytes, "paced-fetch", Bulk, 64 * MIB);
 call!(Hang(Bytes) -> (), "hang", Bulk, 9 * MIB);
+call!(Batch(Bytes) -> usize, "batch", Receipt, 9 * MIB);
+call!(Padding(Bytes) -> (), "net/padding/1", Receipt, 9 * MIB);
 call!(Work(u64) -> (), "work", Control, 32);
 // What a caller who ignores the rules would send.
 call!(UnboundedEcho(Bytes) -> Bytes, "echo", Bulk, usize::MAX);
@@ -73,6 +75,7 @@ impl Role {
             .route::<ThreadName>(|_, _, _| thread_name())
             .route::<LeaseThreadName>(|_, _, _| thread_name())
             .route::<Echo>(|_, _, call| async { call.0 })
+            .route::<Batch>(|_, _, call| async move { call.0.len() })
             .route::<Fetch>(|role, _, call| async move {
                 role.fetches.fetch_add(1, SeqCst);
                 zeros(call.0)

@@ -12,7 +12,7 @@ use protocol::calls::lanes::{SignedBatch, TermsOf};
 use protocol::calls::node::NodeError;
 use protocol::{
     Action, BatchHeader, ChainHash, Committed, LaneId, LaneTerms, PublicKey, Signed, Stage,
-    TailSegment,
+    TailSegment, TrafficClass,
 };
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -25,6 +25,8 @@ use crate::store::Replica;
 const LISTING_LAG: Duration = Duration::from_secs(5);
 /// How long a freeze is given to close the lane before it is sent again.
 const REFREEZE_SLOTS: u32 = 8;
+/// About what a busy lane's openings take in one round trip between regions.
+const READY_BYTES: usize = 64 << 10;
 
 pub(super) struct Lane {
     pub(super) terms: LaneTerms,
@@ -179,8 +181,12 @@ impl TailKeeper {
             }
             std::future::pending().await
         };
+        let verifiers =
+            Vec::from_iter(lane.terms.committee.verifiers.iter().map(|it| it.peer.clone()));
+        let keep_ready = self.network.keep_ready(&verifiers, TrafficClass::Receipt, READY_BYTES);
         tokio::select! {
             _ = tail.wait_for(|it| !may_grow(it)) => {}
+            never = keep_ready => match never {},
             () = end_if_never_listed => {}
             () = freeze_once_ended => {}
         }

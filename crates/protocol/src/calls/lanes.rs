@@ -31,7 +31,7 @@ pub struct MaskBatch {
 }
 
 call!(MaskBatch, "node/mask/2" => Result<Signed<Committed>, NodeError>,
-    CLASS: TrafficClass = TrafficClass::Bulk,
+    CLASS: TrafficClass = TrafficClass::Receipt,
     MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
 /// One batch in a [`Commit`].
@@ -49,6 +49,7 @@ pub struct SignedBatch {
 pub struct Commit(pub Vec<SignedBatch>);
 
 call!(Commit, "verifier/commit/1" => Result<Endorsed<Locked>, LaneError>,
+    CLASS: TrafficClass = TrafficClass::Receipt,
     MAX_REQUEST_BYTES: usize = MAX_BATCHES_AHEAD as usize * 1024);
 
 /// Trip 4: one node's answer to a batch's first challenge. `Ok` says that it was right and in time.
@@ -63,7 +64,8 @@ pub struct Open {
     pub openings: Vec<Opening>,
 }
 
-call!(Open, "verifier/open/1" => Result<(), LaneError>);
+call!(Open, "verifier/open/1" => Result<(), LaneError>,
+    CLASS: TrafficClass = TrafficClass::Receipt);
 
 /// The relay brings a node a lock certificate, and takes its answer to the verifiers.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,0 +1,45 @@
+//! What TCP's congestion control lets a connection send, since a request that does not fit its window
+//! waits for round trips. See `journal/congestion-windows.md`.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
+
+/// The name of a call that every server answers and whose body it ignores. It widens a window.
+pub(crate) const PADDING_CALL: &str = "net/padding/1";
+pub(crate) const MAX_PADDING_BYTES: usize = 1 << 20;
+
+/// One socket's state, as the kernel reports it.
+pub(crate) struct Congestion {
+    pub(crate) least_round_trip: Duration,
+    /// What may be sent before anything more is acknowledged. It is negative while bytes wait for that.
+    pub(crate) room_bytes: i64,
+}
+
+impl Congestion {
+    #[allow(unsafe_code, reason = "no library that we use wraps TCP_INFO")]
+    pub(crate) fn of(socket: impl AsFd) -> io::Result<Self> {
+        // SAFETY: the structure has only integers, so zeros are a valid value.
+        let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+        let (socket, mut size) =
+            (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+        // SAFETY: the kernel writes at most `size` bytes, and `info` has that many.
+        let failed = unsafe {
+            libc::getsockopt(
+                socket,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &raw mut size,
+            )
+        };
+        if failed != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        let packets = i64::from(info.tcpi_snd_cwnd) - i64::from(info.tcpi_unacked);
+        Ok(Self {
+            least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+            room_bytes: packets * i64::from(info.tcpi_snd_mss) - i64::from(info.tcpi_notsent_bytes),
+        })
+    }
+}
