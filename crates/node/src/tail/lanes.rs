@@ -163,6 +163,9 @@ impl TailKeeper {
         }
         let (id, _hosted) = (lane.terms.id, Hosted(self, lane.clone()));
         self.lanes.send_modify(|lanes| _ = lanes.insert(id, lane.clone()));
+        // The first batch would otherwise wait while the whole pad is read and hashed.
+        let (masked, pad) = (self.masked.clone(), lane.pad());
+        tokio::task::spawn_blocking(move || masked.pads.read(pad, 0..1));
         let freeze_once_ended = async {
             let why = lane.until(|_| false).await;
             tracing::info!(?id, ?why, "freezing a lane that this node cannot go on with");
