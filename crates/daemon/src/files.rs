@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
+/// A long file is synced in pieces, so that another file's sync never queues behind all of it.
+const PIECE_BYTES: usize = 2 << 20;
+
 /// What is wrong with a file or folder, in one line for an operator.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
@@ -71,7 +74,12 @@ pub(crate) fn parent(path: &Path) -> &Path {
 
 fn write_beside(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new_in(parent(path))?;
-    file.write_all(bytes)?;
+    for (number, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+        if number > 0 {
+            file.as_file().sync_data()?;
+        }
+        file.write_all(piece)?;
+    }
     file.as_file().sync_all()?;
     Ok(file)
 }

@@ -16,6 +16,8 @@ const MOST_EXTRA_FIRST_PADS: usize = 32;
 /// A node makes this many pads without waiting for a shortage. By the time they run short its cores
 /// are sealing uploads, and a large file would have to wait minutes for more.
 const ADVANCE_PADS: usize = 48;
+/// The stock is not urgent until uploads take pads, so each that they hold brings so many forward.
+const STOCK_PER_USED_PAD: usize = 4;
 /// Pads are short when fewer than this many are not lent.
 const FEWEST_SPARE: usize = 4;
 /// They are also short when no more than one in this many is. Seals then stop waiting for each other,
@@ -62,6 +64,10 @@ pub(super) struct Stocktake {
     pub(super) is_seal_quick: bool,
     /// How many segments an idle thread lacks for a full batch.
     pub(super) spare_lanes: usize,
+    /// How many segments a full batch has.
+    pub(super) batch_lanes: usize,
+    /// How much of the stock is due by now, if no upload needs it.
+    pub(super) stock_due: usize,
 }
 
 impl Stocktake {
@@ -140,6 +146,13 @@ impl Stocktake {
         (FIRST_PADS + extra).min(self.stock()).min(2 * self.ration)
     }
 
+    /// Pads compete with receipts for the disk, the uplink and the verifiers, so the stock is made a
+    /// batch at a time.
+    fn stock_by_now(&self) -> usize {
+        let due = self.stock_due + STOCK_PER_USED_PAD * self.in_use.len();
+        self.stock().min(self.first_pads() + due - due % self.batch_lanes)
+    }
+
     /// A few at first, and then a stock. If those run short, more are made only in lanes that would be
     /// empty, since a node whose cores are all sealing could take no more with more pads.
     fn new_pads(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
@@ -152,7 +165,7 @@ impl Stocktake {
             listed.iter().filter(|it| it.seal == *seal && it.state == PadState::Lent).count();
         let wanted = match current {
             0 => self.first_pads(),
-            _ if current < self.stock() => self.stock() - current,
+            _ if current < self.stock_by_now() => self.stock_by_now() - current,
             _ if current - lent < FEWEST_SPARE.max(current / SHORTAGE_PARTS + 1) => {
                 self.spare_lanes
             }
@@ -198,6 +211,8 @@ mod tests {
             other_lanes: 0,
             is_seal_quick: false,
             spare_lanes: 5,
+            batch_lanes: 16,
+            stock_due: ADVANCE_PADS,
         }
     }
 
@@ -212,6 +227,13 @@ mod tests {
         assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
         let first = |other_lanes| count(&Stocktake { other_lanes, ..with_pads(0, 0) }, Chore::Seal);
         assert_eq!([16, 32, 48].map(first), [24, 40, 40]);
+    }
+
+    #[test]
+    fn the_stock_is_made_in_whole_batches_as_time_passes_or_uploads_take_pads() {
+        let begun =
+            |(stock_due, lent)| count(&Stocktake { stock_due, ..with_pads(8, lent) }, Chore::Seal);
+        assert_eq!([(15, 0), (16, 0), (40, 0), (11, 1), (0, 4)].map(begun), [0, 16, 32, 0, 16]);
     }
 
     #[test]

@@ -32,6 +32,8 @@ const FILLING_SLOTS: u32 = 3;
 const DISK_PARTS: u64 = 4;
 /// A batch of pads that each take longer than this would add a second or more to a receipt.
 const QUICK_SEAL: Duration = Duration::from_millis(500);
+/// One more pad of the stock falls due in so many slots.
+const STOCKING_SLOTS: u32 = 2;
 
 impl TailKeeper {
     pub(super) async fn supply_pads(self: Arc<Self>) {
@@ -41,11 +43,13 @@ impl TailKeeper {
         let mut seal = self.current_seal();
         let mut seal_since = Instant::now();
         let mut short_since = None;
+        // Nodes that start together must not all bring the verifiers their batches together.
+        let head_start = rand::random_range(0..seal::lanes());
         loop {
             if std::mem::replace(&mut seal, self.current_seal()) != seal {
                 seal_since = Instant::now();
             }
-            let stocktake = self.stocktake(under_way.clone(), seal, seal_since).await;
+            let stocktake = self.stocktake(under_way.clone(), seal, seal_since, head_start).await;
             for (key, chore) in stocktake.chores() {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
@@ -114,6 +118,7 @@ impl TailKeeper {
         under_way: HashMap<PadKey, Chore>,
         seal: seal::Params,
         seal_since: Instant,
+        head_start: usize,
     ) -> Stocktake {
         let store = self.store.clone();
         let space = blocking(move || store.first_space()).await;
@@ -141,6 +146,10 @@ impl TailKeeper {
             other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
             is_seal_quick: seal_time < self.profile().slot().min(QUICK_SEAL),
             spare_lanes,
+            batch_lanes: seal::lanes(),
+            stock_due: head_start
+                + seal_since.elapsed().div_duration_f64(self.profile().slot() * STOCKING_SLOTS)
+                    as usize,
         }
     }
 
@@ -201,9 +210,9 @@ impl TailKeeper {
         };
         async move {
             let sealed = sealing.await;
-            let checked = queue.check(move || check(sealed?)).await;
-            let keep = move || checked.and_then(|pad| Ok(masked.put_pad(key, &pad)?));
-            if let Err(error) = blocking(keep).await {
+            let keep =
+                move || sealed.and_then(check).and_then(|pad| Ok(masked.put_pad(key, &pad)?));
+            if let Err(error) = queue.check(keep).await {
                 tracing::error!(pad = %key.id, %error, "cannot make a pad");
                 sleep(pause).await;
             }
