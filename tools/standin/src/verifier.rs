@@ -9,6 +9,7 @@ use protocol::calls::question::{
     BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
     SectorList, SectorsOf, Time,
 };
+use protocol::calls::report::StatusOf;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, Refused, Submit,
@@ -33,6 +34,7 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { Credits(13) } else { party.honestly(|world| world.balance).await })
         })
+        .route::<StatusOf>(|_, _, _| async { Some(None) })
         .route::<LeaseOf>(|Seat { party, .. }, _, _| async move {
             Some(party.honestly(|world| world.lease).await)
         })

@@ -8,6 +8,7 @@ use client::{Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
 use protocol::calls::question::Question;
+use protocol::calls::report::StatusOf;
 use protocol::calls::tails::FreePadsBySeal;
 use protocol::{Action, Effect, LaneId, Peer, REPLICAS, Rejection, SectorId, TrafficClass};
 
@@ -67,6 +68,11 @@ pub(super) async fn nodes_and_seal(
             _ => return None,
         }
     }
+}
+
+pub(super) async fn regions(network: &Network, nodes: &[Peer; REPLICAS]) -> Option<Vec<String>> {
+    let region = async |node| Some(answer(network, &StatusOf(node)).await?.region);
+    future::join_all(nodes.each_ref().map(|node| region(node.key))).await.into_iter().collect()
 }
 
 /// Closes a sector for good, however long the ledger takes.

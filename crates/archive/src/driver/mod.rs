@@ -333,7 +333,13 @@ impl Driver {
 
     async fn open_sector(self: Arc<Self>) {
         let (_, claim) = self.tenure.get().expect("it is set before sectors may be opened");
-        self.tell(calls::open_sector(&self.network, &self.reader, claim).await);
+        let outcome = calls::open_sector(&self.network, &self.reader, claim).await;
+        self.tell(outcome.clone());
+        if let Event::Opened { sector, nodes, .. } = outcome
+            && let Some(regions) = calls::regions(&self.network, &nodes).await
+        {
+            self.tell(Event::Located { sector, regions });
+        }
     }
 
     fn opening(&self, lane: LaneId) -> Action {

@@ -91,7 +91,7 @@ struct Attempt {
     began: Duration,
     /// Whether a full link has held it up.
     is_congested: bool,
-    /// Whether one of its nodes does not answer probes.
+    /// Whether one of its nodes does not answer probes, or has signed for it and then fallen behind.
     is_stalled: bool,
     /// Whether its lane has closed.
     is_closed: bool,
@@ -260,7 +260,10 @@ impl Flights {
         for Attempt { batch, shape, to, began, is_congested, is_stalled, phase, .. } in
             self.attempts.values_mut()
         {
-            *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key));
+            let is_overdue = matches!(phase, Phase::Certifying(_))
+                && *began + self.timings[shape.timing_index()].whole * 2 + RELAY_SLACK <= cx.now;
+            let lags = |key| is_overdue && cx.sectors.nodes.laggards.contains(key);
+            *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key) || lags(&it.key));
             match phase {
                 Phase::Abandoned | Phase::Kept => {}
                 _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),

@@ -9,10 +9,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::{LaneId, Profile, PublicKey, Rejection};
+use protocol::{LaneId, Profile, PublicKey, REPLICAS, Rejection};
 
 use super::messages::{Command, Destination};
 use super::nodes::Pads;
+use super::regions::STEADY_BATCHES;
 use super::sectors::{Sector, Sectors};
 
 /// How many unused lanes an idle gateway keeps, so that no upload waits for consensus.
@@ -170,7 +171,12 @@ impl Sectors {
             is_free.then_some((
                 trust,
                 first_page,
-                (sector.lane.is_spare_for(Pads::Unreserved), sector.segments, Reverse(opened)),
+                (
+                    !self.nodes.any_is_overdue(&sector.nodes, now),
+                    sector.lane.is_spare_for(Pads::Unreserved),
+                    sector.segments,
+                    Reverse(opened),
+                ),
                 lane,
                 index,
             ))
@@ -186,6 +192,8 @@ impl Sectors {
         let (is_last, life) = (next_page >= self.shared_pages, filling_time(&self.profile));
         if need.class != Class::Small {
             to.nodes.iter().for_each(|node| self.nodes.note_load(node.key, now));
+        } else if to.index >= STEADY_BATCHES {
+            self.steady_until = now + self.profile.window();
         }
         let lane = self.lane(to.lane).expect("it was just picked");
         let expires = if let Lane::Filling { expires, .. } = *lane { expires } else { now + life };
@@ -226,7 +234,8 @@ impl Sectors {
     ) {
         let unused = self.up(now).filter(|it| matches!(it.lane, Lane::Unused { .. }));
         let unused = unused.filter(|it| self.is_sound(it, now)).count();
-        let mut surplus = unused.saturating_sub(MAX_IDLE_LANES + self.busy());
+        let for_regions = if now < self.steady_until { REPLICAS } else { 0 };
+        let mut surplus = unused.saturating_sub(MAX_IDLE_LANES + for_regions + self.busy());
         let mut spent = Vec::new();
         for (&sector, Sector { nodes, seal, segments, lane, .. }) in &mut self.open {
             let id = LaneId { sector, segment: *segments };
@@ -262,8 +271,13 @@ impl Sectors {
         let (spares, avoided): (Vec<_>, Vec<_>) = spares.partition(|it| self.is_sound(it, now));
         let is_short = spares.len() < SPARE_LANES + self.busy().max(waiting);
         let opening = self.open.values().filter(|it| matches!(it.lane, Lane::Opening { .. }));
+        let takes_small_files = |lane: Lane| {
+            lane.is_spare() || matches!(lane, Lane::Filling { class: Class::Small, .. })
+        };
+        let vital_regions = self.vital_regions(takes_small_files, now);
+        let has_enough = !is_short && spares.len() >= MAX_IDLE_LANES;
         if self.balance? < self.lane_price().times(opening.count() as u64 + 1)
-            || (!is_short && spares.len() >= MAX_IDLE_LANES)
+            || (has_enough && vital_regions.is_empty())
         {
             return None;
         }
@@ -288,6 +302,13 @@ impl Sectors {
             };
             // Nodes that are being avoided are still better than none.
             let is_useful = match self.is_sound(sector, now) {
+                true if vital_regions
+                    .iter()
+                    .any(|it| !sector.regions.is_empty() && !sector.regions.contains(it)) =>
+                {
+                    true
+                }
+                _ if has_enough => false,
                 true => {
                     is_short
                         || shared < vital.len()

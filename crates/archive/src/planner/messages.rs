@@ -127,6 +127,8 @@ pub enum Event {
     Withholding(PublicKey),
     /// A new sector is ours to use.
     Opened { sector: SectorId, nodes: Box<[Peer; REPLICAS]>, seal: seal::Params },
+    /// The regions of a sector's nodes.
+    Located { sector: SectorId, regions: Vec<String> },
     /// No sector came of a request, perhaps because the ledger had no place for it.
     NotOpened { too_few_nodes: bool },
     /// A sector is closed, or its nodes have changed.

@@ -15,6 +15,7 @@ mod lanes;
 mod messages;
 mod nodes;
 mod queue;
+mod regions;
 mod sectors;
 mod shares;
 mod transfer;
@@ -191,6 +192,9 @@ impl Planner {
             Event::Probed { node, free_pads } => cx.sectors.nodes.probed(node, free_pads, now),
             Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
             Event::Opened { sector, nodes, seal } => cx.sectors.opened(sector, *nodes, seal),
+            Event::Located { sector, regions } => {
+                cx.sectors.open.entry(sector).and_modify(|it| it.regions = regions);
+            }
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
             Event::SectorLost(sector) => _ = cx.sectors.open.remove(&sector),
             Event::LaneOpened(lane, outcome) => cx.sectors.lane_opened(lane, outcome, now),

@@ -185,6 +185,12 @@ impl Nodes {
             .any(|node| self.is_down(node, now))
     }
 
+    /// Whether a probe is out for longer than usual, which is the first sign of a failure.
+    pub(super) fn any_is_overdue(&self, peers: &[Peer], now: Duration) -> bool {
+        let usual = self.typical_probe + PROBE_INTERVAL / 2;
+        !self.all(peers, |node| node.probing_since.is_none_or(|at| now < at + usual))
+    }
+
     /// Whether a node is down, if its probe may have waited so long behind our other traffic.
     pub(super) fn is_down_despite(&self, key: &PublicKey, delay: Duration, now: Duration) -> bool {
         self.known.get(key).is_some_and(|node| self.is_down(node, now.saturating_sub(delay)))

@@ -7,6 +7,7 @@ use protocol::{Credits, Peer, Profile, REPLICAS, SectorId};
 
 use super::lanes::Lane;
 use super::nodes::{Nodes, Pads};
+use super::regions::MAX_SECTORS_TO_SEARCH;
 use crate::SaveError;
 
 /// How many sectors to keep ready for a new segment, and one more for each that is busy.
@@ -35,6 +36,8 @@ pub(super) struct Sectors {
     too_few_nodes: bool,
     /// Since when there has been no room for another sector, and each has had a node down.
     stuck_since: Option<Duration>,
+    /// Until when small files are taken to keep coming.
+    pub(super) steady_until: Duration,
     pub(super) balance: Option<Credits>,
     pub(super) current_seal: seal::Params,
     pub(super) profile: Profile,
@@ -44,6 +47,8 @@ pub(super) struct Sectors {
 pub(super) struct Sector {
     pub(super) nodes: [Peer; REPLICAS],
     pub(super) seal: seal::Params,
+    /// Those of its nodes, once they are known.
+    pub(super) regions: Vec<String>,
     /// How many of its lanes have closed, which is the index of the present one.
     pub(super) segments: u32,
     pub(super) lane: Lane,
@@ -62,6 +67,7 @@ impl Sectors {
             next_opening: None,
             too_few_nodes: false,
             stuck_since: None,
+            steady_until: Duration::ZERO,
             balance: None,
             current_seal: profile.seal,
             profile: profile.clone(),
@@ -161,8 +167,10 @@ impl Sectors {
             self.open.values().filter(is_spare).filter(|it| self.is_sound(it, now)).count();
         let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
         let ahead = (waiting_bytes / WAITING_BYTES_PER_SECTOR).min(IDLE_SECTORS);
+        let is_exposed = self.open.len() + self.opening < MAX_SECTORS_TO_SEARCH
+            && self.opening < self.vital_regions(|_| true, now).len();
         let wanted = self.next_opening.is_some_and(|at| at <= now)
-            && spares + self.opening < SPARE_SECTORS + self.busy().max(ahead)
+            && (spares + self.opening < SPARE_SECTORS + self.busy().max(ahead) || is_exposed)
             && self.open.len() + self.opening < self.most_idle() + self.busy()
             && self.balance >= Some(self.lane_price() + fees);
         self.opening += usize::from(wanted);
@@ -172,8 +180,11 @@ impl Sectors {
     pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS], seal: seal::Params) {
         self.opening = self.opening.saturating_sub(1);
         self.too_few_nodes = false;
-        let lane = Lane::NONE;
-        self.open.insert(id, Sector { nodes, seal, segments: 0, lane, failures: 0, cut_short: 0 });
+        let (lane, regions) = (Lane::NONE, Vec::new());
+        self.open.insert(
+            id,
+            Sector { nodes, seal, regions, segments: 0, lane, failures: 0, cut_short: 0 },
+        );
     }
 
     pub(super) fn not_opened(&mut self, too_few_nodes: bool, now: Duration) {

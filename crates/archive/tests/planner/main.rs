@@ -40,6 +40,7 @@ fn one_machine() -> Shape {
     Shape {
         profile: Profile::rig(),
         nodes: 12,
+        regions: None,
         pads: 64,
         round_trip: ms(8),
         ordering: ms(40),
@@ -56,6 +57,7 @@ fn four_regions() -> Shape {
     Shape {
         profile: Profile { max_pads: 64, ..Profile::production() },
         nodes: 48,
+        regions: None,
         pads: 32,
         round_trip: ms(80),
         ordering: ms(260),
@@ -277,6 +279,24 @@ fn no_file_waits_long_for_a_node_that_is_killed_or_paused() {
             let run = Run::of(shape, 1, &faults, steady(LAB, 83.0, SMALL_FILES, seconds(20)));
             run.p99(LAB);
             assert!(run.times(LAB, Ok(())).last() <= Some(&seconds(3)), "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn under_a_steady_load_no_file_waits_for_new_sectors_when_a_region_fails() {
+    for (seed, region) in (0..12).zip((0..4).cycle()) {
+        for fault in [Fault::Killed, Fault::Paused] {
+            let shape = Shape { nodes: 16, regions: Some(4), ..four_regions() };
+            let lost =
+                (region..16).step_by(4).map(|node| (fault(node), seconds(15)..Duration::MAX));
+            let run = Run::of(
+                shape,
+                seed,
+                &Vec::from_iter(lost),
+                steady(LAB, 83.0, 1000..32_000, seconds(15)),
+            );
+            assert!(run.p99(LAB) <= seconds(1), "seed {seed}");
         }
     }
 }

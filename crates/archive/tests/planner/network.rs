@@ -21,6 +21,8 @@ use crate::links::{Flow, Links};
 pub(crate) struct Shape {
     pub(crate) profile: Profile,
     pub(crate) nodes: usize,
+    /// If there are any, the nodes are dealt round them, and each sector is in three.
+    pub(crate) regions: Option<usize>,
     pub(crate) pads: u32,
     pub(crate) round_trip: Duration,
     /// From submitting a transaction until it applies.
@@ -328,6 +330,14 @@ impl Network {
         let drawn = rand::seq::index::sample(&mut self.random, self.shape.nodes, REPLICAS);
         let nodes = std::array::from_fn(|seat| drawn.index(seat));
         let sector = SectorId(self.sectors.len() as u64);
+        if let Some(count) = self.shape.regions {
+            let regions = BTreeSet::from(nodes.map(|node| (node % count).to_string()));
+            if regions.len() < REPLICAS {
+                return self.open();
+            }
+            let located = Event::Located { sector, regions: Vec::from_iter(regions) };
+            self.after(self.shape.round_trip, Step::Tell(located));
+        }
         self.sectors.push(Sector {
             nodes,
             seal: self.seal(),
