@@ -56,6 +56,7 @@ pub(super) struct Flights {
     backoff: u32,
     /// A batch that has no receipt so many ticks after it was masked has missed its first challenge.
     challenge_ticks: u32,
+    slot: Duration,
 }
 
 /// A batch that is packed.
@@ -100,12 +101,18 @@ struct Attempt {
 
 enum Phase {
     Masking(Masking),
-    /// All three nodes had signed by this tick.
-    Certifying(Option<Tick>),
+    /// All three nodes had signed by then.
+    Certifying(Moment),
     /// Its lane is frozen, and has not closed yet.
     Abandoned,
     /// Its lane has closed with it.
     Kept,
+}
+
+#[derive(Clone, Copy)]
+struct Moment {
+    time: Duration,
+    tick: Option<Tick>,
 }
 
 struct Masking {
@@ -141,6 +148,7 @@ impl Flights {
             delivery: Delivery::default(),
             watched_at: Duration::ZERO,
             backoff: 0,
+            slot: profile.slot(),
             challenge_ticks: profile.deadline_ms.div_ceil(profile.slot_ms) + 1,
         }
     }
@@ -268,8 +276,10 @@ impl Flights {
                 Phase::Abandoned | Phase::Kept => {}
                 _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),
                 // The ledger's clock stands still while the verifiers do, and no lane would do better.
-                Phase::Certifying(tick) => {
-                    let has_missed = cx.tick > tick.map(|tick| tick.after(self.challenge_ticks));
+                // But our reading of it can jump, so our own clock must agree.
+                Phase::Certifying(Moment { time, tick }) => {
+                    let has_missed = cx.now > *time + self.slot * self.challenge_ticks
+                        && cx.tick > tick.map(|tick| tick.after(self.challenge_ticks));
                     if has_missed && failed.insert(to.lane) {
                         cx.blame(to, 0..REPLICAS, Offence::Stall, "a first challenge was missed");
                     }
@@ -409,7 +419,7 @@ impl Flights {
                         (&mut self.timings[shape.timing_index()].mask, cx.now - *began);
                     self.backoff = self.backoff.saturating_sub(u32::from(took <= *typical * 2));
                     observe(typical, took);
-                    *phase = Phase::Certifying(cx.tick);
+                    *phase = Phase::Certifying(Moment { time: cx.now, tick: cx.tick });
                 }
                 return;
             }

@@ -186,6 +186,14 @@ fn very_small_files_at_the_standard_rate_wait_little_for_large_segments() {
 }
 
 #[test]
+fn a_jump_in_the_ledgers_clock_is_not_taken_for_a_missed_challenge() {
+    let faults = [(Fault::JumpingClock, Duration::ZERO..Duration::MAX)];
+    let run = Run::of(four_regions(), 1, &faults, steady(LAB, 83.0, SMALL_FILES, seconds(60)));
+    assert!(run.p99(LAB) <= ms(400));
+    assert!(run.disk_ratio() <= 3.2);
+}
+
+#[test]
 fn a_light_load_fills_few_segments_at_once() {
     // Each file has a batch to itself, which is rounded up to whole pages.
     for (sizes, disk_ratio) in [(SMALL_FILES, 3.5), (1000..20_000, 4.0)] {

@@ -51,6 +51,8 @@ pub(crate) enum Fault {
     Greedy(usize),
     /// All nodes share one core, on which each copy of a batch takes this long, and probes wait too.
     Starved(Duration),
+    /// The gateway's reading of the ledger's clock moves five ticks at a time.
+    JumpingClock,
     Halted,
     /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
     SealChanged,
@@ -294,7 +296,9 @@ impl Network {
                 self.tick = self.tick.after(1);
                 self.at(now, Step::Tell(Event::CurrentSeal(self.seal())));
                 self.at(now + self.shape.profile.slot(), Step::Clock);
-                return Some(Event::Ledger { balance: Credits::MAX_SUPPLY, tick: self.tick });
+                let lag = if self.has(Fault::JumpingClock) { self.tick.0 % 5 } else { 0 };
+                let tick = Tick(self.tick.0 - lag);
+                return Some(Event::Ledger { balance: Credits::MAX_SUPPLY, tick });
             }
         }
         None
