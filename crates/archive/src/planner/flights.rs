@@ -297,7 +297,22 @@ impl Flights {
                         Some(quickest) => typical.max(quickest) * LATE_FACTOR + slack,
                         None => (typical * LATE_FACTOR + slack) * (1 << self.backoff),
                     };
-                    let seats = masking.seats_behind(allowed, cx.now);
+                    let mut seats = masking.seats_behind(allowed, cx.now);
+                    // A short batch cannot be what holds up a probe, so the two together show a failure sooner.
+                    if let Some(quickest) = masking.transfer.first_signed_in
+                        && seats.is_empty()
+                        && shape.slow_transfer() < RELAY_SLACK
+                        && masking.first_since + typical.max(quickest) * 2 + slack <= cx.now
+                    {
+                        let is_silent = |seat: &usize| {
+                            cx.sectors.nodes.any_is_overdue(&to.nodes[*seat..=*seat], cx.now)
+                        };
+                        seats.extend(
+                            (0..REPLICAS)
+                                .filter(|seat| !masking.has_signed[*seat])
+                                .filter(is_silent),
+                        );
+                    }
                     if !seats.is_empty() && !std::mem::replace(&mut masking.is_late, true) {
                         self.backoff =
                             MAX_BACKOFF.min(self.backoff + u32::from(seats.len() == REPLICAS));
