@@ -57,6 +57,9 @@ struct Options {
     /// At the end, have the last segments sealed at once, and not after half a window.
     #[arg(long)]
     hurry: bool,
+    /// Nodes are being harmed meanwhile, so allow their faults, and read back without waiting for seals.
+    #[arg(long)]
+    harmed: bool,
     /// Write when each upload of up to 64 KiB was due and how long it took to this file, as pairs
     /// of seconds in JSON. One that was not saved took `null`.
     #[arg(long, value_name = "FILE")]
@@ -117,8 +120,9 @@ async fn main() -> Result<()> {
     if options.hurry {
         join_all([&fill_places, &traffic_places].map(|it| watcher.hurry(&run.traffic, it))).await;
     }
-    let all_sealed = run.until_all_is_sealed().await;
-    let all_sealed_s = all_sealed.is_ok().then(|| record.started.elapsed().as_secs_f64());
+    let all_sealed = OptionFuture::from((!options.harmed).then(|| run.until_all_is_sealed())).await;
+    let all_sealed_s =
+        matches!(all_sealed, Some(Ok(()))).then(|| record.started.elapsed().as_secs_f64());
     let sealed = watcher.times_of(&traffic_places).await.latencies(&record);
     let fill_times = watcher.times_of(&fill_places).await;
     let stages = async |histogram| json!(mean_stages_at(&options.metrics, histogram).await.ok());
@@ -144,10 +148,10 @@ async fn main() -> Result<()> {
     ensure!(reads.wrong == 0 && lost_files == 0, "a read was wrong, or a saved file was lost");
     ensure!(reads.failed == 0, "a read of the traffic failed");
     ensure!(readings.is_none_or(|it| it.are_right()), "a timed read failed or was wrong");
-    ensure!(honest_faults == 0, "an honest node was faulted");
+    ensure!(honest_faults == 0 || options.harmed, "an honest node was faulted");
     ensure!(receipts.refused + receipts.failed == 0, "an upload of the traffic was not saved");
     outage.map_or(Ok(()), |outage| outage.judge(&record))?;
-    all_sealed
+    all_sealed.unwrap_or(Ok(()))
 }
 
 impl Run {
