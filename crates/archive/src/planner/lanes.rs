@@ -146,6 +146,7 @@ impl Sectors {
             if class == need.class && next_page + need.pages <= self.shared_pages)
         };
         let filling = self.up(now).filter(is_filling).filter(|it| self.is_sound(it, now)).count();
+        let suspect_regions = self.suspect_regions(now);
         let offers = self.open.iter().filter_map(|(&id, sector)| {
             let may_start = may_start
                 && (filling < 2 || self.nodes.fewest_pads(&sector.nodes, &sector.seal) > FEW_PADS);
@@ -173,6 +174,7 @@ impl Sectors {
                 first_page,
                 (
                     !self.nodes.any_is_overdue(&sector.nodes, now),
+                    sector.regions.iter().all(|it| !suspect_regions.contains(it)),
                     sector.lane.is_spare_for(Pads::Unreserved),
                     sector.segments,
                     Reverse(opened),

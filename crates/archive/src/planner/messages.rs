@@ -127,7 +127,7 @@ pub enum Event {
     Withholding(PublicKey),
     /// A new sector is ours to use.
     Opened { sector: SectorId, nodes: Box<[Peer; REPLICAS]>, seal: seal::Params },
-    /// The regions of a sector's nodes.
+    /// The regions of a sector's nodes, by seat.
     Located { sector: SectorId, regions: Vec<String> },
     /// No sector came of a request, perhaps because the ledger had no place for it.
     NotOpened { too_few_nodes: bool },

@@ -16,6 +16,12 @@ pub(super) const STEADY_BATCHES: u32 = 32;
 pub(super) const MAX_SECTORS_TO_SEARCH: usize = 16;
 
 impl Sectors {
+    /// The regions of the nodes that have just held up a batch. Their neighbours may have failed too.
+    pub(super) fn suspect_regions(&self, now: Duration) -> BTreeSet<&String> {
+        let seats = self.open.values().flat_map(|it| it.nodes.chunks(1).zip(&it.regions));
+        seats.filter(|(node, _)| self.nodes.strikes(node, now) > 0).map(|it| it.1).collect()
+    }
+
     /// The regions that all sound sectors with such a lane have a node in, if that can be helped.
     pub(super) fn vital_regions(
         &self,

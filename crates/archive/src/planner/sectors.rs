@@ -47,7 +47,7 @@ pub(super) struct Sectors {
 pub(super) struct Sector {
     pub(super) nodes: [Peer; REPLICAS],
     pub(super) seal: seal::Params,
-    /// Those of its nodes, once they are known.
+    /// Those of its nodes, by seat, once they are known.
     pub(super) regions: Vec<String>,
     /// How many of its lanes have closed, which is the index of the present one.
     pub(super) segments: u32,

@@ -335,8 +335,8 @@ impl Network {
         let nodes = std::array::from_fn(|seat| drawn.index(seat));
         let sector = SectorId(self.sectors.len() as u64);
         if let Some(count) = self.shape.regions {
-            let regions = BTreeSet::from(nodes.map(|node| (node % count).to_string()));
-            if regions.len() < REPLICAS {
+            let regions = nodes.map(|node| (node % count).to_string());
+            if BTreeSet::from_iter(&regions).len() < REPLICAS {
                 return self.open();
             }
             let located = Event::Located { sector, regions: Vec::from_iter(regions) };
