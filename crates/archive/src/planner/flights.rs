@@ -237,7 +237,7 @@ impl Flights {
             let late = Vec::from_iter(late);
             // A second copy is paid for, so it must avoid the nodes that hold up the first. For one that
             // is still taking the first, it would also halve the speed.
-            let barred = Vec::from_iter(late.iter().flat_map(|it| it.unsigned_nodes()));
+            let barred = Vec::from_iter(late.iter().flat_map(|it| self.laggards_of(it)));
             match cx.sectors.pick(batch.shape.need, &self.held_up_lanes(), &barred, cx.now) {
                 Some(to) => {
                     if late.len() >= MAX_HEDGES {
@@ -336,7 +336,14 @@ impl Flights {
         }
         failed.into_iter().for_each(|lane| self.abandon(lane, cx));
         let late = self.attempts.values().filter(|attempt| !attempt.is_promising());
-        cx.sectors.nodes.laggards = late.flat_map(Attempt::unsigned_nodes).collect();
+        cx.sectors.nodes.laggards = late.flat_map(|it| self.laggards_of(it)).collect();
+    }
+
+    /// The nodes that an attempt's lane waits for. The others may only have had no time to sign yet.
+    fn laggards_of(&self, attempt: &Attempt) -> Vec<PublicKey> {
+        let mut in_lane = self.attempts.values().filter(|it| it.to.lane == attempt.to.lane);
+        let first = in_lane.find(|it| matches!(it.phase, Phase::Masking(_)));
+        first.into_iter().flat_map(Attempt::unsigned_nodes).collect()
     }
 
     /// The nodes in use that have been down for `grace`. A probe may be late behind a long batch, so that is allowed for.

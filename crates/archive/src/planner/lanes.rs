@@ -273,10 +273,7 @@ impl Sectors {
         let (spares, avoided): (Vec<_>, Vec<_>) = spares.partition(|it| self.is_sound(it, now));
         let is_short = spares.len() < SPARE_LANES + self.busy().max(waiting);
         let opening = self.open.values().filter(|it| matches!(it.lane, Lane::Opening { .. }));
-        let takes_small_files = |lane: Lane| {
-            lane.is_spare() || matches!(lane, Lane::Filling { class: Class::Small, .. })
-        };
-        let vital_regions = self.vital_regions(takes_small_files, now);
+        let vital_regions = self.vital_regions(Lane::is_spare, now);
         let has_enough = !is_short && spares.len() >= MAX_IDLE_LANES;
         if self.balance? < self.lane_price().times(opening.count() as u64 + 1)
             || (has_enough && vital_regions.is_empty())

@@ -1,4 +1,4 @@
-//! Keeping a lane outside each region, so that losing one makes no upload wait for new sectors.
+//! Keeping a spare lane outside each region, so that losing one makes no upload wait for new sectors.
 //!
 //! That takes more sectors and pads, so it is done only while small files keep coming.
 

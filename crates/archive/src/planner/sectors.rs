@@ -168,7 +168,8 @@ impl Sectors {
         let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
         let ahead = (waiting_bytes / WAITING_BYTES_PER_SECTOR).min(IDLE_SECTORS);
         let is_exposed = self.open.len() + self.opening < MAX_SECTORS_TO_SEARCH
-            && self.opening < self.vital_regions(|_| true, now).len();
+            && self.opening
+                < self.vital_regions(|it| !matches!(it, Lane::Filling { .. }), now).len();
         let wanted = self.next_opening.is_some_and(|at| at <= now)
             && (spares + self.opening < SPARE_SECTORS + self.busy().max(ahead) || is_exposed)
             && self.open.len() + self.opening < self.most_idle() + self.busy()
