@@ -48,8 +48,44 @@ An independent check met the same wait for acknowledged files: one verifier had 
 
 The recovery gives the verifiers 1 s, and the holders 3 s more. The gateway opens sectors before it is level only if it needs them for this. If that attempt is then interrupted it starts afresh, since the next would close its own sectors.
 
+## What has run
+
+All of it used the test profile, on four cores of a busy machine.
+
+| run | result |
+|---|---|
+| six new tests in `crates/objects/tests/store.rs` | They pass. Five were also run with their fix switched off: three gave the wrong answer, and two had not finished after a minute. The one for holders' certificates was not |
+| `a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_node` | It passes in 16 s. A first version, with a signer down in place of its lost journal, got no answer in 240 s from the build before |
+| `storesim --lanes --from 100`, 200 seeds, and 20 with `--terms` | None broken. 3,691 batches were sent twice, and 530 were saved again by a successor |
+| `storesim --lanes --terms`, 24 seeds, with duplicates never looked up | **It did not catch that.** So only the tests in `store.rs` cover a duplicate that outlives its file |
+
+### Ordinary failures
+
+One run of `outages --cut`, with two gateways on PostgreSQL. No answer was wrong or stale.
+
+| fault | it lasted | longest without a read | without a write | failed requests |
+|---|---|---|---|---|
+| none | | 0.54 s | 0.63 s | 0 |
+| PostgreSQL is cut off | 15.05 s | 16.22 s | 16.37 s | 0 |
+| it crashes and restarts | 0.25 s | 0.49 s | 0.64 s | 0 |
+| a verifier goes down | | 0.16 s | 0.39 s | 0 |
+| PostgreSQL restarts, with a verifier down | 0.17 s | 0.43 s | 0.51 s | 0 |
+| the whole site does, with a verifier down | 0.30 s | 4.56 s | 4.84 s | 302 |
+
+### Four shards in four regions
+
+One run on the network of `tools/wan`, with 8 nodes, a seal of one round, and a script that is not in the repository. Beside each gateway, one client saved 16 KiB files in turn and read each back, with no retries. Each phase lasted 20 s.
+
+| phase | uploads for each shard | median receipt | slowest |
+|---|---|---|---|
+| the first shard alone | 25 | 0.73 s | 1.3 s |
+| all four | 27 | 0.41 to 0.43 s | 2.3 s |
+| the other three, while the first is killed, emptied and rebuilt | 31 to 32 | 0.41 to 0.43 s | 1.1 s |
+
+The lost shard answered after 13.9 s, with every file. No request to the others failed. The run does not show that a shard is as quick among four as alone: the load is light, and the first phase began on a new network, probably while its nodes were making pads on the same cores.
+
 ## What remains
 
 - If nobody has a certificate for a batch, a node of its lane is down, and the gateway can save nothing at all, the sector is still a gap, and all older names wait.
-- Of the gateway's network tests, only `leases`, two of `s3` and one of `keeping` were run here, and passed. `endings`, `gateways`, `renewal`, `large_uploads` and the rest of those two were not. No latency has been measured on real processes.
-- The changes to the tests in `crates/archive` have had no independent check.
+- Two changes have no test: that the bookmark waits for pieces in flight, and that a recovery which is interrupted after it has opened sectors starts afresh.
+- The simulation needs a schedule in which a duplicate outlives its file.
