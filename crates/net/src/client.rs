@@ -1,8 +1,8 @@
 //! The calling side.
 
 use std::marker::PhantomData;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ use crate::{Cookies, Error, Refusal, Transport, cookie};
 
 /// A longer request would hold up the receipts of small files.
 const MAX_RECEIPT_CLASS_BYTES: usize = 9 << 18;
+/// How often a receipt's request looks whether its connection is stuck: at first, and in the end.
+const STUCK_CHECK_INTERVALS: [Duration; 2] = [Duration::from_millis(10), Duration::from_secs(1)];
 
 /// Calls peers under one key. Clones share their connections.
 ///
@@ -98,7 +100,8 @@ impl Client {
         Self { cookies: Some(cookies), ..self.clone() }
     }
 
-    /// Makes a call, delivering it at most once. `timeout` covers dialling too.
+    /// Makes a call, delivering it at most once unless its class is [`TrafficClass::Receipt`].
+    /// `timeout` covers dialling too.
     ///
     /// Dropping the future cancels the handler at the server.
     pub async fn call<C: Call>(
@@ -232,21 +235,64 @@ impl Client {
             let bytes = reply.map_err(|_| Error::TimedOut)??;
             return Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData });
         }
+        let used = OnceLock::new();
+        let class = match C::CLASS {
+            TrafficClass::Receipt if body.len() > MAX_RECEIPT_CLASS_BYTES => TrafficClass::Bulk,
+            class => class,
+        };
+        // TCP may shrink its window just after a request has been given to the connection.
+        let repeat = async {
+            let ([first, last], began) = (STUCK_CHECK_INTERVALS, Instant::now());
+            while !self.has_better_connection(peer, used.get(), body.len()).await {
+                time::sleep(began.elapsed().clamp(first, last)).await;
+            }
+            let unwatched = Self { progress: None, ..self.clone() };
+            Box::pin(unwatched.send(peer, class, body.clone(), timeout, &used)).await
+        };
+        tokio::select! {
+            biased;
+            reply = self.send(peer, class, body.clone(), timeout, &used) => reply,
+            Ok(reply) = repeat, if class == TrafficClass::Receipt => Ok(reply),
+        }
+    }
+
+    async fn has_better_connection(
+        &self,
+        peer: &Peer,
+        used: Option<&Sender>,
+        bytes: usize,
+    ) -> bool {
+        used.is_some_and(Sender::is_stuck)
+            && self
+                .pool
+                .get(peer, TrafficClass::Receipt, bytes)
+                .await
+                .is_ok_and(|it| it.excess_bytes(bytes) == 0)
+    }
+
+    /// Delivers a request at most once. If its class has several connections, it notes which it `used`.
+    async fn send<C: Call>(
+        &self,
+        peer: &Peer,
+        class: TrafficClass,
+        body: Bytes,
+        timeout: Duration,
+        used: &OnceLock<Sender>,
+    ) -> Result<Stamped<C>, Error> {
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();
-        let class = match C::CLASS {
-            TrafficClass::Receipt if body_bytes > MAX_RECEIPT_CLASS_BYTES => TrafficClass::Bulk,
-            class => class,
-        };
         let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
         if let Some(cookies) = &self.cookies {
             cookie::write(request.headers_mut(), &cookies.sent);
         }
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
-            let Sender { mut requests, inflow, .. } =
-                self.connection(peer, class, body_bytes, time_left()).await?;
+            let sender = self.connection(peer, class, body_bytes, time_left()).await?;
+            if class == TrafficClass::Receipt {
+                used.get_or_init(|| sender.clone());
+            }
+            let Sender { mut requests, inflow, .. } = sender;
             if let Some(progress) = &self.progress {
                 progress.note_connection(inflow.clone());
             }

@@ -12,8 +12,10 @@ pub(crate) const MAX_PADDING_BYTES: usize = 1 << 20;
 /// One socket's state, as the kernel reports it.
 pub(crate) struct Congestion {
     pub(crate) least_round_trip: Duration,
-    /// What may be sent before anything more is acknowledged. It is negative while bytes wait for that.
+    /// What may be sent before anything more is acknowledged. It may be negative.
     pub(crate) room_bytes: i64,
+    /// Whether bytes are waiting for room.
+    pub(crate) is_stuck: bool,
 }
 
 impl Congestion {
@@ -36,10 +38,14 @@ impl Congestion {
         if failed != 0 {
             return Err(io::Error::last_os_error());
         }
-        let packets = i64::from(info.tcpi_snd_cwnd) - i64::from(info.tcpi_unacked);
+        let bytes = |packets| i64::from(packets) * i64::from(info.tcpi_snd_mss);
+        let window_bytes = bytes(info.tcpi_snd_cwnd).min(info.tcpi_snd_wnd.into());
+        let room_bytes =
+            window_bytes - bytes(info.tcpi_unacked) - i64::from(info.tcpi_notsent_bytes);
         Ok(Self {
             least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-            room_bytes: packets * i64::from(info.tcpi_snd_mss) - i64::from(info.tcpi_notsent_bytes),
+            room_bytes,
+            is_stuck: room_bytes < 0 && info.tcpi_notsent_bytes > 0,
         })
     }
 }

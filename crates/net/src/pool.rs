@@ -47,10 +47,18 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.congestion().is_some_and(|it| it.is_stuck)
+    }
+
+    fn congestion(&self) -> Option<Congestion> {
+        Congestion::of(self.socket.as_ref()?).ok()
+    }
+
     /// How much of a request would have to wait for acknowledgements.
-    fn excess_bytes(&self, request_bytes: usize) -> i64 {
-        let state = self.socket.as_ref().and_then(|socket| Congestion::of(socket).ok());
-        state.map_or(0, |it| ((request_bytes + OVERHEAD_BYTES) as i64 - it.room_bytes).max(0))
+    pub(crate) fn excess_bytes(&self, request_bytes: usize) -> i64 {
+        self.congestion()
+            .map_or(0, |it| ((request_bytes + OVERHEAD_BYTES) as i64 - it.room_bytes).max(0))
     }
 }
 

@@ -30,7 +30,7 @@ pub enum TrafficClass {
     /// The one question that every read through a gateway waits for.
     Lease,
     /// The batches and votes that a receipt waits for. It has two connections, and leaves its longest
-    /// requests to [`Self::Bulk`].
+    /// requests to [`Self::Bulk`]. A call may arrive twice, so repeating it must change nothing.
     Receipt,
 }
 

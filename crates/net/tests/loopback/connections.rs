@@ -186,10 +186,9 @@ async fn a_connection_is_paced_only_until_its_reply_has_been_delivered() {
 async fn requests_for_receipts_go_round_a_connection_that_has_no_room() {
     let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
     client.widen(&relay.peer, TrafficClass::Receipt, MIB, PATIENCE).await.unwrap();
-    relay.up_bytes.store(MIB / 2, SeqCst);
+    relay.blocks_next.store(true, SeqCst);
     let mut calls = vec![call(&client, &relay.peer, Batch(zeros(MIB)))];
-    until(async || relay.blocked.load(SeqCst) > 0).await;
-    relay.up_bytes.store(usize::MAX, SeqCst);
+    until(async || !relay.blocks_next.load(SeqCst)).await;
     // The first few fill the buffers of the connection that is blocked.
     until(async || {
         calls.push(call(&client, &relay.peer, Batch(zeros(MIB))));
@@ -213,4 +212,14 @@ async fn every_server_takes_padding_up_to_a_bound() {
     let ((_, peer), client) = (serve(Limits::default()).await, stranger());
     assert_eq!(ask(&client, &peer, Padding(zeros(MIB / 2))).await, Ok(()));
     assert_eq!(ask(&client, &peer, Padding(zeros(2 * MIB))).await, Err(Refusal::TooLarge.into()));
+}
+
+#[tokio::test]
+async fn requests_for_receipts_that_are_stuck_in_one_connection_are_repeated_on_the_other() {
+    let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
+    client.widen(&relay.peer, TrafficClass::Receipt, MIB, PATIENCE).await.unwrap();
+    relay.blocks_next.store(true, SeqCst);
+    // These all choose their connection before any is written.
+    let calls = (0..400).map(|_| ask(&client, &relay.peer, Batch(zeros(20_000))));
+    assert!(join_all(calls).await.iter().all(|answer| *answer == Ok(20_000)));
 }

@@ -21,8 +21,8 @@ pub(crate) struct Relay {
     pub(crate) down_bytes: AtomicUsize,
     /// Whether it passes at most 16 MB/s each way.
     pub(crate) is_slow: AtomicBool,
-    /// How many connections have run out of bytes in one direction.
-    pub(crate) blocked: AtomicUsize,
+    /// Whether the next connection to pass a long piece falls silent instead.
+    pub(crate) blocks_next: AtomicBool,
     pub(crate) opened: AtomicUsize,
     pub(crate) closed: AtomicUsize,
 }
@@ -36,7 +36,7 @@ impl Relay {
             up_bytes: usize::MAX.into(),
             down_bytes: usize::MAX.into(),
             is_slow: false.into(),
-            blocked: 0.into(),
+            blocks_next: false.into(),
             opened: 0.into(),
             closed: 0.into(),
         });
@@ -74,8 +74,9 @@ async fn pass(
 ) -> std::io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let bytes @ 1.. = from.read(&mut buffer).await? {
-        if allowance.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(bytes)).is_err() {
-            relay.blocked.fetch_add(1, SeqCst);
+        if (bytes > 4096 && relay.blocks_next.swap(false, SeqCst))
+            || allowance.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(bytes)).is_err()
+        {
             std::future::pending::<()>().await;
         }
         if relay.is_slow.load(SeqCst) {
