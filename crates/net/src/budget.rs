@@ -22,14 +22,14 @@ pub(crate) struct Budget {
     charges: AtomicU64,
 }
 
-/// Lanes are counted apart, so that a caller's segments never leave its proofs without room.
+/// Classes are counted apart, so that a caller's segments never leave its proofs without room.
 #[derive(Default)]
 struct Held {
     by_caller: HashMap<(PublicKey, TrafficClass), usize>,
     by_strangers: HashMap<TrafficClass, Commons>,
 }
 
-/// What all strangers hold on one lane.
+/// What all strangers hold on one class.
 #[derive(Default)]
 struct Commons {
     bytes: usize,
@@ -60,7 +60,7 @@ pub(crate) struct Stranger {
 }
 
 impl Budget {
-    /// So many bytes on each lane for one key, and so many for all strangers together.
+    /// So many bytes on each class for one key, and so many for all strangers together.
     pub(crate) fn new(caller_bytes: usize, stranger_bytes: usize) -> Arc<Self> {
         let (held, charges) = Default::default();
         Arc::new(Self { caller_bytes, stranger_bytes, held, charges })

@@ -178,13 +178,13 @@ impl Client {
     pub async fn warm(
         &self,
         peer: &Peer,
-        lane: TrafficClass,
+        class: TrafficClass,
         timeout: Duration,
     ) -> Result<(), Error> {
         if self.transport.is_some() {
             return Ok(());
         }
-        self.connection(peer, lane, 0, timeout).await.map(drop)
+        self.connection(peer, class, 0, timeout).await.map(drop)
     }
 
     /// Like [`Client::warm`], and also takes each new connection to a far peer through TCP's slow
@@ -192,7 +192,7 @@ impl Client {
     pub async fn widen(
         &self,
         peer: &Peer,
-        lane: TrafficClass,
+        class: TrafficClass,
         bytes: usize,
         timeout: Duration,
     ) -> Result<(), Error> {
@@ -209,19 +209,20 @@ impl Client {
             }
             Ok(())
         };
-        let all =
-            async { try_join_all(self.pool.get_all(peer, lane).await?.into_iter().map(pad)).await };
+        let all = async {
+            try_join_all(self.pool.get_all(peer, class).await?.into_iter().map(pad)).await
+        };
         time::timeout(timeout, all).await.map_err(|_| Error::TimedOut)?.map(drop)
     }
 
     async fn connection(
         &self,
         peer: &Peer,
-        lane: TrafficClass,
+        class: TrafficClass,
         request_bytes: usize,
         wait: Duration,
     ) -> Result<Sender, Error> {
-        time::timeout(wait, self.pool.get(peer, lane, request_bytes)).await.map_err(unreachable)?
+        time::timeout(wait, self.pool.get(peer, class, request_bytes)).await.map_err(unreachable)?
     }
 
     async fn exchange<C: Call>(

@@ -48,7 +48,7 @@ pub enum Refusal {
     /// The role does not take this call from this caller.
     #[error("this caller may not make that call")]
     Forbidden = 403,
-    /// No call of that name is served on that lane.
+    /// No call of that name is served on that class.
     #[error("no such call; check the peer's role and version")]
     UnknownCall = 404,
     /// The request took too long to arrive.

@@ -1,6 +1,6 @@
 //! Typed calls over HTTP/2 and TLS 1.3, between peers known by their Ed25519 keys.
 //!
-//! A [`protocol::Call`] is a POST to its name, on the connection of its lane, with the encoded call
+//! A [`protocol::Call`] is a POST to its name, on the connection of its class, with the encoded call
 //! and reply as the bodies. A status other than 200 is the transport's own: see [`Refusal`].
 //!
 //! ```

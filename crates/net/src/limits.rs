@@ -20,14 +20,14 @@ pub struct Limits {
     /// The memory that those hold apart from their calls: 128 KiB each, and 1 KiB for each call that
     /// one has had in flight at once, since HTTP/2 keeps that room.
     pub stranger_connection_bytes: usize,
-    /// Connections of one key on one lane. Among proofs it is never over 4.
+    /// Connections of one key on one class. Among proofs it is never over 4.
     pub connections_per_key: usize,
     /// Calls in flight on one connection. Further ones wait at the caller.
     pub streams: u32,
-    /// Bytes of requests and unsent replies held for one key on one lane, with 32 KiB for each call.
+    /// Bytes of requests and unsent replies held for one key on one class, with 32 KiB for each call.
     /// Among proofs it is never over 16 MiB.
     pub caller_bytes: usize,
-    /// The same for all strangers on one lane together.
+    /// The same for all strangers on one class together.
     pub stranger_bytes: usize,
     /// How far a request or a reply may fall behind 8 KiB/s on its way, or a bulk reply behind 2 KiB/s.
     pub transfer_timeout: Duration,

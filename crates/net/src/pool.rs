@@ -102,10 +102,10 @@ impl Pool {
     pub(crate) async fn get(
         &self,
         peer: &Peer,
-        lane: TrafficClass,
+        class: TrafficClass,
         request_bytes: usize,
     ) -> Result<Sender, Error> {
-        let mut all = self.join_all(peer, lane);
+        let mut all = self.join_all(peer, class);
         let ready = all.iter().filter_map(|dialled| dialled.borrow().clone()?.ok());
         match ready.min_by_key(|sender| sender.excess_bytes(request_bytes)) {
             Some(sender) => Ok(sender),
@@ -117,15 +117,15 @@ impl Pool {
     pub(crate) async fn get_all(
         &self,
         peer: &Peer,
-        lane: TrafficClass,
+        class: TrafficClass,
     ) -> Result<Vec<Sender>, Error> {
-        try_join_all(self.join_all(peer, lane).into_iter().map(outcome)).await
+        try_join_all(self.join_all(peer, class).into_iter().map(outcome)).await
     }
 
     /// Dials those that are not alive.
-    fn join_all(&self, peer: &Peer, lane: TrafficClass) -> Vec<watch::Receiver<Dialled>> {
-        (0..connections(lane))
-            .map(|number| self.join_or_dial((peer.clone(), lane, number)))
+    fn join_all(&self, peer: &Peer, class: TrafficClass) -> Vec<watch::Receiver<Dialled>> {
+        (0..connections(class))
+            .map(|number| self.join_or_dial((peer.clone(), class, number)))
             .collect()
     }
 
@@ -181,15 +181,15 @@ async fn fall_idle(links: &Weak<Links>, link: &Link) {
 
 async fn dial(
     dialler: &Dialler,
-    link @ (peer, lane, _): &Link,
+    link @ (peer, class, _): &Link,
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
     let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
     SockRef::from(&socket).set_tcp_notsent_lowat(wire::UNSENT_BYTES).map_err(unreachable)?;
     let is_far = Congestion::of(&socket).map_err(unreachable)?.least_round_trip >= FAR;
-    let copy = (connections(*lane) > 1).then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));
+    let copy = (connections(*class) > 1).then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));
     let copy = copy.transpose().map_err(unreachable)?;
-    let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
+    let stream = dialler.tls.connect(socket, peer.key, *class).await?;
     let inflow = stream.inflow.clone();
     let (requests, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
@@ -199,22 +199,22 @@ async fn dial(
         .max_frame_size(wire::MAX_FRAME_BYTES)
         .max_header_list_size(wire::MAX_HEADER_BYTES)
         .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(ping_timeout(*lane))
+        .keep_alive_timeout(ping_timeout(*class))
         // Only a proof cannot afford to learn at its deadline that the connection is dead.
-        .keep_alive_while_idle(*lane == TrafficClass::Proof)
+        .keep_alive_while_idle(*class == TrafficClass::Proof)
         .handshake(TokioIo::new(stream))
         .await
         .map_err(unreachable)?;
     Ok((Sender { requests, inflow, is_narrow: Arc::new(is_far.into()), socket: copy }, connection))
 }
 
-fn connections(lane: TrafficClass) -> usize {
+fn connections(class: TrafficClass) -> usize {
     // Every 10 s, BBR cuts a busy connection's window to four packets for over 200 ms.
-    if lane == TrafficClass::Receipt { 2 } else { 1 }
+    if class == TrafficClass::Receipt { 2 } else { 1 }
 }
 
-fn idle_timeout(lane: TrafficClass) -> Duration {
-    match lane {
+fn idle_timeout(class: TrafficClass) -> Duration {
+    match class {
         TrafficClass::Proof | TrafficClass::Control | TrafficClass::Lease => {
             Duration::from_secs(90)
         }
@@ -223,8 +223,8 @@ fn idle_timeout(lane: TrafficClass) -> Duration {
     }
 }
 
-fn ping_timeout(lane: TrafficClass) -> Duration {
-    match lane {
+fn ping_timeout(class: TrafficClass) -> Duration {
+    match class {
         // No shorter than a proof's deadline, or a ping would fail a node that was still in time.
         TrafficClass::Proof | TrafficClass::Control | TrafficClass::Lease => Duration::from_secs(5),
         // Here the answer waits behind the bytes that are on their way, so the socket ends the

@@ -57,7 +57,7 @@ pub(crate) struct Routes {
 }
 
 pub(crate) struct Route {
-    lane: TrafficClass,
+    class: TrafficClass,
     pub(crate) max_request_bytes: usize,
     pub(crate) allows: KeyTest,
     pub(crate) start: Start,
@@ -67,7 +67,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// A router that serves nothing and trusts nobody.
     pub fn new(state: S) -> Self {
         let padding = Route {
-            lane: TrafficClass::Receipt,
+            class: TrafficClass::Receipt,
             max_request_bytes: MAX_PADDING_BYTES,
             allows: Box::new(|_| true),
             start: Box::new(|_, _, _| Ok(async { Vec::new() }.boxed())),
@@ -101,7 +101,7 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     ) -> Self {
         let (gate_state, state) = (self.state.clone(), self.state.clone());
         let route = Route {
-            lane: C::CLASS,
+            class: C::CLASS,
             max_request_bytes: C::MAX_REQUEST_BYTES,
             allows: Box::new(move |caller| allows(&gate_state, caller)),
             start: Box::new(move |caller, from, request| {
@@ -169,10 +169,11 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
 }
 
 impl Routes {
-    /// A call is served only on its own lane, or a segment could be sent ahead of the proofs.
-    pub(crate) fn find(&self, path: &str, lane: TrafficClass) -> Option<&Route> {
+    /// A call is served only on its own class, or a segment could be sent ahead of the proofs.
+    pub(crate) fn find(&self, path: &str, class: TrafficClass) -> Option<&Route> {
         self.by_name.get(path.strip_prefix('/')?).filter(|route| {
-            route.lane == lane || (route.lane, lane) == (TrafficClass::Receipt, TrafficClass::Bulk)
+            route.class == class
+                || (route.class, class) == (TrafficClass::Receipt, TrafficClass::Bulk)
         })
     }
 
@@ -195,10 +196,10 @@ impl Routes {
     pub(crate) fn share_for(
         &self,
         key: PublicKey,
-        lane: TrafficClass,
+        class: TrafficClass,
         bytes: usize,
     ) -> Option<Principal> {
-        match lane {
+        match class {
             TrafficClass::Control | TrafficClass::Bulk | TrafficClass::Receipt => {
                 self.pacing.as_ref()?(key, bytes)
             }
@@ -207,8 +208,8 @@ impl Routes {
     }
 
     /// The runtime that a connection should move to, if any.
-    pub(crate) fn runtime_for(&self, lane: TrafficClass, trusted: bool) -> Option<&Handle> {
-        match lane {
+    pub(crate) fn runtime_for(&self, class: TrafficClass, trusted: bool) -> Option<&Handle> {
+        match class {
             TrafficClass::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
             TrafficClass::Lease => self.lease_runtime.as_ref(),
             TrafficClass::Control | TrafficClass::Bulk if trusted => self.trusted_runtime.as_ref(),

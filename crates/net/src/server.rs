@@ -97,7 +97,7 @@ impl Server {
     ) -> io::Result<()> {
         let (Service { routes, limits, .. }, source) = (&*self.service, source(from.ip()));
         let accepted = Instant::now();
-        let (mut stream, (caller, lane)) = {
+        let (mut stream, (caller, class)) = {
             let _seat = self.handshakes.take(source, close);
             let meter = self.meters.of(Party::Address(source), &Handle::current());
             let handshake = meter.run(self.tls.accept(socket));
@@ -110,25 +110,25 @@ impl Server {
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
-        if lane.has_long_bodies() {
+        if class.has_long_bodies() {
             SockRef::from(&*stream.socket()).set_tcp_notsent_lowat(wire::UNSENT_BYTES)?;
         }
         let trusted = routes.trusts(&caller);
-        let _own_seat = self.callers.take((caller, lane), close);
+        let _own_seat = self.callers.take((caller, class), close);
         let _proof_seat =
-            (lane == TrafficClass::Proof).then(|| self.proof_callers.take(caller, close));
+            (class == TrafficClass::Proof).then(|| self.proof_callers.take(caller, close));
         let _shared_seat = (!trusted).then(|| self.strangers.take(source, close));
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });
         let (from, close) = (from.ip().to_canonical(), close.clone());
-        let runtime = routes.runtime_for(lane, trusted);
+        let runtime = routes.runtime_for(class, trusted);
         let party = if trusted { Party::Trusted(caller) } else { Party::Address(source) };
         let meter = self.meters.of(party, runtime.unwrap_or(&Handle::current()));
         let session = Session {
             service: self.service.clone(),
             caller,
             from,
-            lane,
+            class,
             stranger,
             close,
             meter,

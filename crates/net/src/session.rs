@@ -30,13 +30,13 @@ use crate::{CookieIssuer, Limits, Refusal, cookie};
 
 /// Callers watch their own connections closely. A server only clears away those who vanished.
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
-/// On the bulk lane a ping waits behind a few hundred kilobytes, which may leave at the least rate.
+/// On the bulk class a ping waits behind a few hundred kilobytes, which may leave at the least rate.
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(120);
 /// What a call counts for apart from its bytes. It holds less, but each must also be run.
 const CALL_BYTES: usize = 32 << 10;
 /// A body that moves at this rate is never cut off, since its caller may share a slow link.
 const LEAST_BYTES_PER_S: u32 = 8 << 10;
-/// The same for a reply on the bulk lane. It is below a reader's least rate, so that the reader
+/// The same for a reply on the bulk class. It is below a reader's least rate, so that the reader
 /// decides: to hang up here would also end every other reply on the connection.
 const LEAST_BULK_REPLY_BYTES_PER_S: u32 = 2 << 10;
 
@@ -49,7 +49,7 @@ pub(crate) struct Service {
     pub(crate) routes: Routes,
     pub(crate) limits: Limits,
     pub(crate) budget: Arc<Budget>,
-    /// For what connections hold apart from their calls, on all lanes together.
+    /// For what connections hold apart from their calls, on all classes together.
     pub(crate) connections: Arc<Budget>,
     pub(crate) homes: Homes,
 }
@@ -68,7 +68,7 @@ pub(crate) struct Session {
     pub(crate) service: Arc<Service>,
     pub(crate) caller: PublicKey,
     pub(crate) from: IpAddr,
-    pub(crate) lane: TrafficClass,
+    pub(crate) class: TrafficClass,
     pub(crate) stranger: Option<Stranger>,
     pub(crate) close: CancellationToken,
     pub(crate) meter: Meter,
@@ -116,7 +116,7 @@ impl Session {
             .max_pending_accept_reset_streams(streams as usize)
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
             .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT);
-        if session.lane.has_long_bodies() {
+        if session.class.has_long_bodies() {
             builder.keep_alive_timeout(BULK_PING_TIMEOUT);
             // A reply's progress is counted as HTTP/2 takes it, so that must not run far ahead.
             builder.max_send_buf_size(wire::UNSENT_BYTES as usize);
@@ -165,7 +165,7 @@ impl Session {
         call: &mut Charge,
     ) -> Result<Vec<u8>, Refusal> {
         self.recognise();
-        let route = self.service.routes.find(request.uri().path(), self.lane);
+        let route = self.service.routes.find(request.uri().path(), self.class);
         let route = route.ok_or(Refusal::UnknownCall)?;
         if !(route.allows)(&self.caller) {
             return Err(Refusal::Forbidden);
@@ -219,10 +219,10 @@ impl Session {
         if !charge.grow(bytes.len()) {
             return None;
         }
-        let share = self.service.routes.share_for(self.caller, self.lane, bytes.len());
+        let share = self.service.routes.share_for(self.caller, self.class, bytes.len());
         let paced = share.map(|principal| PACER.get().pace_reply(principal)).transpose().ok()?;
         let (mut patience, close) = (self.patience(), self.close.clone());
-        if self.lane == TrafficClass::Bulk {
+        if self.class == TrafficClass::Bulk {
             patience.least_bytes_per_s = LEAST_BULK_REPLY_BYTES_PER_S;
         }
         let hang_up = AbortOnDropHandle::new(tokio::spawn(async move {
@@ -244,7 +244,7 @@ impl Session {
     }
 
     fn charge(&self) -> Charge {
-        self.service.budget.open((self.caller, self.lane), self.stranger.clone())
+        self.service.budget.open((self.caller, self.class), self.stranger.clone())
     }
 }
 

@@ -1,4 +1,4 @@
-//! TLS 1.3 with raw Ed25519 keys (RFC 7250) at both ends, and the lane named by ALPN.
+//! TLS 1.3 with raw Ed25519 keys (RFC 7250) at both ends, and the class named by ALPN.
 //!
 //! A caller checks the server's key before it shows its own. A node names its own address, and could
 //! otherwise pass its verifiers' handshakes on to another node, to crowd out their real connections.
@@ -30,7 +30,7 @@ const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
-const LANES: [TrafficClass; 5] = [
+const CLASSES: [TrafficClass; 5] = [
     TrafficClass::Proof,
     TrafficClass::Control,
     TrafficClass::Bulk,
@@ -38,8 +38,8 @@ const LANES: [TrafficClass; 5] = [
     TrafficClass::Receipt,
 ];
 
-fn alpn(lane: TrafficClass) -> &'static [u8] {
-    match lane {
+fn alpn(class: TrafficClass) -> &'static [u8] {
+    match class {
         TrafficClass::Proof => b"lanternvault/1/proof",
         TrafficClass::Control => b"lanternvault/1/control",
         TrafficClass::Bulk => b"lanternvault/1/bulk",
@@ -84,16 +84,16 @@ impl Connector {
         &self,
         socket: TcpStream,
         key: PublicKey,
-        lane: TrafficClass,
+        class: TrafficClass,
     ) -> Result<Dialled, Error> {
         let mut config = ClientConfig::clone(&self.0);
         config.dangerous().set_certificate_verifier(Arc::new(HoldsItsKey(Some(key))));
-        config.alpn_protocols = vec![alpn(lane).to_vec()];
+        config.alpn_protocols = vec![alpn(class).to_vec()];
         let shake_hands = async {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
-            let inflow = Inflow::from_server(lane);
-            let silence = lane.has_long_bodies().then(Silence::default);
+            let inflow = Inflow::from_server(class);
+            let silence = class.has_long_bodies().then(Silence::default);
             let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
@@ -116,13 +116,13 @@ impl Acceptor {
             .expect("ring speaks TLS 1.3")
             .with_client_cert_verifier(Arc::new(HoldsItsKey(None)))
             .with_cert_resolver(Arc::new(identity));
-        config.alpn_protocols = LANES.map(|lane| alpn(lane).to_vec()).into();
+        config.alpn_protocols = CLASSES.map(|class| alpn(class).to_vec()).into();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
         Self(Arc::new(config).into())
     }
 
-    /// Shakes hands, and says who called and on which lane.
+    /// Shakes hands, and says who called and on which class.
     pub(crate) async fn accept(
         &self,
         socket: TcpStream,
@@ -152,8 +152,8 @@ fn identity(key: &SecretKey) -> Arc<CertifiedKey> {
 
 fn agreed(session: &CommonState) -> io::Result<(PublicKey, TrafficClass)> {
     let key = session.peer_certificates().and_then(|shown| parse_key(shown.first()?).ok());
-    let lane = LANES.into_iter().find(|&lane| session.alpn_protocol() == Some(alpn(lane)));
-    key.zip(lane).ok_or_else(|| io::Error::other("the other end named no key or no lane"))
+    let class = CLASSES.into_iter().find(|&class| session.alpn_protocol() == Some(alpn(class)));
+    key.zip(class).ok_or_else(|| io::Error::other("the other end named no key or no class"))
 }
 
 fn parse_key(der: &[u8]) -> Result<PublicKey, rustls::Error> {

@@ -93,8 +93,8 @@ impl Inflow {
     }
 
     /// For the end that makes calls.
-    pub(crate) fn from_server(lane: TrafficClass) -> Self {
-        Self::new(false, if lane == TrafficClass::Proof { PROOF_RESERVE } else { RESERVE })
+    pub(crate) fn from_server(class: TrafficClass) -> Self {
+        Self::new(false, if class == TrafficClass::Proof { PROOF_RESERVE } else { RESERVE })
     }
 
     fn new(is_server: bool, reserve: Allowance) -> Self {

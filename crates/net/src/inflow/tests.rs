@@ -143,8 +143,8 @@ async fn short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_d
 }
 
 #[tokio::test]
-async fn junk_ends_a_connection_on_any_lane_and_at_either_end() {
-    for lane in
+async fn junk_ends_a_connection_on_any_class_and_at_either_end() {
+    for class in
         [TrafficClass::Proof, TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Lease]
     {
         for (kind, junk) in junk() {
@@ -155,16 +155,16 @@ async fn junk_ends_a_connection_on_any_lane_and_at_either_end() {
                 is_read_to_the_end(stream, &[], &junk).await
             };
             let client = Client::new(&SecretKey::generate());
-            let (was_read, _) = tokio::join!(node, client.warm(&peer, lane, PATIENCE));
-            assert!(!was_read, "{kind} from a server, on {lane:?}");
+            let (was_read, _) = tokio::join!(node, client.warm(&peer, class, PATIENCE));
+            assert!(!was_read, "{kind} from a server, on {class:?}");
 
             let serving = crate::serve(listener, &key, Router::new(()), Limits::default());
             let serving = tokio::spawn(serving);
             let socket = TcpStream::connect(&peer.address).await.unwrap();
             let connector = Connector::new(&SecretKey::generate());
-            let stream = connector.connect(socket, peer.key, lane).await.unwrap();
+            let stream = connector.connect(socket, peer.key, class).await.unwrap();
             let was_read = is_read_to_the_end(stream, PREFACE, &junk).await;
-            assert!(!was_read, "{kind} from a caller, on {lane:?}");
+            assert!(!was_read, "{kind} from a caller, on {class:?}");
             serving.abort();
         }
     }

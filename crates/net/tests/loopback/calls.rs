@@ -44,8 +44,8 @@ async fn a_request_that_breaks_the_rules_is_refused() {
     let ((_, peer), client) = (serve(Limits::default()).await, stranger());
     let oversized = ask(&client, &peer, UnboundedEcho(zeros(9 * MIB))).await;
     assert_eq!(oversized.err(), Some(Refusal::TooLarge.into()));
-    let wrong_lane = ask(&client, &peer, EchoAmongProofs(zeros(1))).await;
-    assert_eq!(wrong_lane, Err(Refusal::UnknownCall.into()));
+    let wrong_class = ask(&client, &peer, EchoAmongProofs(zeros(1))).await;
+    assert_eq!(wrong_class, Err(Refusal::UnknownCall.into()));
     assert_eq!(ask(&client, &peer, Garbage(1)).await, Err(Refusal::Malformed.into()));
 }
 

@@ -12,7 +12,7 @@ use crate::relay::Relay;
 use crate::rig::*;
 
 #[tokio::test]
-async fn callers_share_one_connection_for_each_lane_until_the_client_is_dropped() {
+async fn callers_share_one_connection_for_each_class_until_the_client_is_dropped() {
     let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
     let calls: Vec<_> = (0..1000).map(|_| call(&client, &relay.peer, WhoAmI(()))).collect();
     ask(&client, &relay.peer, Fetch(1)).await.unwrap();
@@ -59,7 +59,7 @@ async fn a_connection_that_falls_silent_is_replaced() {
 }
 
 #[tokio::test]
-async fn so_is_one_on_the_bulk_lane_although_each_call_on_it_is_soon_given_up() {
+async fn so_is_one_on_the_bulk_class_although_each_call_on_it_is_soon_given_up() {
     let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
     ask(&client, &relay.peer, Fetch(3)).await.unwrap();
 

@@ -17,13 +17,13 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 pub(crate) const MIB: usize = 1 << 20;
 
 macro_rules! call {
-    ($call:ident($body:ty) -> $reply:ty, $name:literal, $lane:ident, $max_bytes:expr) => {
+    ($call:ident($body:ty) -> $reply:ty, $name:literal, $class:ident, $max_bytes:expr) => {
         #[derive(Serialize, Deserialize)]
         pub(crate) struct $call(pub(crate) $body);
 
         impl Call for $call {
             const NAME: &'static str = $name;
-            const CLASS: TrafficClass = TrafficClass::$lane;
+            const CLASS: TrafficClass = TrafficClass::$class;
             const MAX_REQUEST_BYTES: usize = $max_bytes;
             const MAX_REPLY_BYTES: usize = $max_bytes;
             type Reply = $reply;
