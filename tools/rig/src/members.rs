@@ -167,7 +167,8 @@ pub fn free_ports(count: u16) -> u16 {
         let address = (Ipv4Addr::LOCALHOST, port);
         UdpSocket::bind(address).ok().filter(|_| TcpListener::bind(address).is_ok())
     };
-    let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..10_000 - count)).take(1000);
+    // The stored networks have fixed ports, from 6100 up.
+    let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..6000 - count)).take(1000);
     let claim_from =
         |first| Some((first, (first..first + count).map(claim).collect::<Option<_>>()?));
     let (first, twins): (_, Vec<_>) = firsts.find_map(claim_from).expect("free ports");
