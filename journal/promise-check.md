@@ -54,7 +54,7 @@ They were reviewed by reading, up to 17cb07ec. Those of rollbacks are stricter. 
 |---|---|
 | [More time to commit a seal](bug-no-time-to-commit.md) | The bug was real, but the cure is a longer limit. The least time to seal goes from 2 slots to 9 in `absence`, from 2 to 7 in `eclipses`, and from 3 to 8 in most network tests. So their passing does not show that nodes seal sooner. `rig` and `production` are unchanged |
 | The cheaters' tests, with sampling | That a false batch forfeits collateral, or that one false page keeps a batch out of a certificate. The new test of false pages waits for one catch, so it bounds no rate |
-| `a_liar_gets_no_fake_batch_saved_and_costs_no_node_collateral` | That the liar has lied about that very batch |
+| `a_liar_gets_no_fake_batch_saved_and_only_its_maker_forfeits` | That the liar has lied about that very batch |
 | `a_rotten_pad_that_masks_a_batch_is_sealed_again_and_costs_at_most_its_openings` | That a lent pad's rot faults nobody |
 | `reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends` | That reads outlast any halt, which was expected to fail |
 | `sending_a_batch_again_costs_no_write_unless_it_needs_mending` | That this holds for a segment's first batch |

@@ -142,7 +142,7 @@ async fn one_false_seal_costs_the_collateral_of_all_that_were_checked_with_it_an
     rig.wait_until_sealed().await;
     let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
     let segments = rig.profile().sector_segments;
-    for (kind, forfeits) in [(Kind::Honest, 0), (Kind::Faker, 0), (Kind::Gambler, segments)] {
+    for (kind, forfeits) in [(Kind::Honest, 0), (Kind::Faker, 1), (Kind::Gambler, segments)] {
         turn(&nodes[..1], kind).await;
         rig.wait_for_windows(0).await;
         let before = rig.status().await.nodes;

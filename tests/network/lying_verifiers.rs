@@ -142,13 +142,13 @@ async fn a_leaked_beacon_earns_no_pass() {
 }
 
 #[tokio::test]
-async fn a_liar_gets_no_fake_batch_saved_and_costs_no_node_collateral() {
-    let Conspiracy { rig, .. } =
+async fn a_liar_gets_no_fake_batch_saved_and_only_its_maker_forfeits() {
+    let Conspiracy { rig, friend, .. } =
         Conspiracy::start(three_nodes(), Treachery::FalseReports, Kind::Faker).await;
     let (payer, before) = (Payer::new(&rig).await, rig.status().await.nodes);
     assert!(!payer.fill(&payer.open().await.unwrap(), 1).await);
     for (before, after) in before.iter().zip(rig.status().await.nodes) {
-        assert_eq!(after.collateral, before.collateral);
+        assert_eq!(after.collateral < before.collateral, after.id == friend.id);
     }
 }
 
