@@ -19,3 +19,14 @@ Reading the code turned up two traps. A copy that asks for a new checksum used t
 
 Not built: `lanternvault put` with a key, and wiping keys from the gateway's memory, where the HTTP library's buffers hold them too.
 
+## Measurements
+
+These are from [the same run as the locks'](object-lock.md#measurements), which was stopped before 100,000 files. Large files were not timed.
+
+| | no key | SSE-C |
+|---|---|---|
+| 10 files, one at a time: median receipt | 43 ms | 42 ms |
+| files 1 to 10,000: the gateway's CPU time a file | 1.95 ms | 2.22 ms |
+| files 10,001 to 20,000 | 2.33 ms | 2.20 ms |
+
+The tests use boto3 and version 1 of the AWS CLI. We also saved and fetched files once with version 2, mc and rclone, which sends a key only over HTTPS.

@@ -32,3 +32,18 @@ That was not enough in three cases.
 
 **What failed.** Entries can be recorded in any order, and a test of all 120 orders of one history passed. But its file came with a lock. A file that was recorded first and locked later, the commonest case, was never tied to its lock, and set nothing aside. The boto3 test of the price caught that.
 
+## Measurements
+
+Files of 100 bytes, to four nodes with a one-round seal and SQLite, from a test build. Everything shared four cores of an overloaded machine, so the latencies mean little. The locked bucket had a default of ten years.
+
+| | no lock | locked |
+|---|---|---|
+| 10 files, one at a time: median receipt | 43 ms | 44 ms |
+| files 1 to 10,000, 256 at a time: the gateway's CPU time a file | 1.95 ms | 2.33 ms |
+| files 10,001 to 20,000 | 2.33 ms | 2.16 ms |
+
+The difference is within the noise. The run was meant to reach 100,000 files, and was stopped early to free the machine. `crates/catalogue/examples/locks.rs` times the catalogue alone.
+
+Every upload now reads its bucket's settings, and every signed read looks up its lock. That is one query each, whose cost against the previous release was not measured. A put makes it alongside the check of its credit.
+
+ceph's cases are in [the clients' guide](../docs/guides/clients.md#cephs-s3-tests).
