@@ -15,10 +15,27 @@ In a [lane](../docs/design/lanes.md) the ledger has lent the pad and taken the p
 
 **Audits.** A quorum's answer used to be no older than any receipt. Now the ledger may lack a receipted batch until its lane closes, so an audit asks again until the batch shows or the lane has closed. Otherwise it would report a rollback for a file that was just saved.
 
+## What the whole suite and a review found
+
+**Idle lanes kept pads for ever.** A gateway renews its spare lanes, so a node whose limit was lowered to one pad kept more, and never offered the room. The same held when it needed that room to heal.
+It now freezes as many unused lanes as it has pads lent beyond its limit. Having the ledger expire such lanes would also have cost every idle gateway its quick first upload.
+
+**One page could hold a unit of the ration.** If only one node got a lane's first batch, the ledger went on charging an unused lane's rent. The node now freezes such a lane after a window.
+Half a window would do for an attack, but could cut off an honest batch on a slow link.
+
+**`status` could show no masked bytes just after a receipt,** which ended waits for the seal too soon.
+
+| option | why, or why not |
+|---|---|
+| each caller waits two slots first | Every script would have to know, and a slow block outlasts any fixed wait |
+| count open lanes | An idle gateway always has some |
+| a signer of the receipt holds its answer until the ledger has the batch | Our first version. A review pointed out that a halted ledger would then have no status |
+| it waits up to 2 s, and then counts one page | **Chosen.** Any f+1 matching answers include a signer, and no format changes |
+
+**The resealing cheater was not stuck.** Its brief trial takes 312 s without lanes and 336 s with them, and we had given up at 340.
+
 ## What remains
 
-These each passed once: the node's 71 `running` tests, `cheating_lanes`, `cheating_tails`, `tails`, `quick_receipts`, `trash`, two of `hostile` and one of `lying_gateway`. The test of hoarded lanes first failed on a wrong constant, and now has the rent that the rule gives.
-
-- Not run on lanes: `cheating_nodes`, `decoders`, `damage`, `repair`, `lost_segments`, `outages`, the rest of `hostile` and `lying_gateway`, and the full `cargo xtask cheat`.
+- Of the full `cargo xtask cheat`, `fake-outage` held, with 432 of 432 windows failed and none of the honest nodes' 108, and so did `control`.
+  **The full `short` and `resealing` have no result on lanes.** On four shared cores their 165 or more nodes' proofs came late, and both timed out while filling. All four brief trials pass.
 - The new tests have not been seen to fail against planted bugs, and none forces an audit to run ahead of the ledger.
-- A node relies on the connections that it keeps to the verifiers anyway. Nothing warms them further.
