@@ -34,6 +34,9 @@ Half a window would do for an attack, but could cut off an honest batch on a slo
 
 **The resealing cheater was not stuck.** Its brief trial takes 312 s without lanes and 336 s with them, and we had given up at 340.
 
+**The test of readers who fill a node's uplink failed on half a core,** with late proofs. We suspected the padding that warms connections, but that goes only to far peers, and a node's own calls do not cross the test's cable.
+On a whole core it passed with and without those connections, using 94% and 88% of it, with one late proof and none. The cable is a relay in the test's own process, so starving it delays only that node.
+
 ## What remains
 
 - Of the full `cargo xtask cheat`, `fake-outage` held, with 432 of 432 windows failed and none of the honest nodes' 108, and so did `control`.
