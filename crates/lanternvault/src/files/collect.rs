@@ -1,5 +1,6 @@
 //! `receipts`: keeps the receipts of files that other tools saved, and downloads none of the files.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -84,6 +85,8 @@ struct Collector {
     /// The lab's own copies, by key.
     copies: BTreeMap<String, Local>,
     accepts_changes: bool,
+    /// Whether a wait for fresh proofs has timed out. In an outage, a wait for each file would take hours.
+    has_waited_in_vain: Cell<bool>,
     fetches: Turns,
     comparisons: Turns,
 }
@@ -123,6 +126,7 @@ impl Collect {
             upkeep,
             copies: copies.into_iter().map(|it| (it.place.key.clone(), it)).collect(),
             accepts_changes: self.accept_changes,
+            has_waited_in_vain: Cell::new(false),
             fetches: Turns::new(CHECKS_AT_ONCE),
             comparisons: Turns::new(CHECKS_AT_ONCE),
         };
@@ -235,7 +239,11 @@ impl Collector {
 
     async fn is_kept(&self, receipt: &Receipt) -> Result<bool> {
         let Some(upkeep) = &self.upkeep else { return Ok(true) };
-        upkeep.has_a_copy_of(&Footprint::of(receipt)).await
+        if self.has_waited_in_vain.get() {
+            return upkeep.keeps(receipt).await;
+        }
+        let is_kept = upkeep.has_a_copy_of(&Footprint::of(receipt)).await;
+        is_kept.inspect_err(|_| self.has_waited_in_vain.set(true))
     }
 
     async fn keep(&self, shown: Receipt, own: Option<&Own>, has_copy: bool) -> Result<Collected> {
