@@ -18,6 +18,7 @@ tr { break-inside: avoid; }
 code { font-size: 12px; overflow-wrap: anywhere; }
 td div, td:nth-last-child(2), th { white-space: nowrap; }
 td:first-child { min-width: 38em; width: 38em; }
+td:last-child { min-width: 11em; }
 .good { color: #1b6e55; } .bad { color: #b3261e; }
 ";
 
@@ -124,7 +125,7 @@ fn row(file: &Finding) -> Markup {
                 @if file.was_read { "for this report." } @else { "on " (day(computed)) "." }
             } @else if file.checksums_checked && file.sha256_certified {
                 br; "The lab has checked it against the bytes."
-            } @else if file.sha256_certified { br; "The lab has not checked it against the bytes, so it is the gateway's word." }
+            } @else if file.sha256_certified { br; "That it matches the file's bytes is only the gateway's word." }
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
@@ -140,7 +141,7 @@ fn row(file: &Finding) -> Markup {
                 (None, None) => "Each copy was checked when it was saved or repaired. ",
                 (None, Some(_)) => {},
             }
-            @if let Some(time) = file.last_answered { "Every node was answering challenges on " (moment(time)) "." }
+            @if let Some(time) = file.last_answered { "The nodes last answered on " (moment(time)) "." }
         }
         td { (file.repairs) }
         td { @if let Some(date) = file.end_date { (day(date)) } }
