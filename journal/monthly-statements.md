@@ -15,4 +15,4 @@ The rows are saved and restored with the totals, in the usage file. That file is
 **Money.** A price in the gateway's configuration could differ between gateways, and changing it would rewrite statements that had been paid. So prices are in the tenants' file, each from a month on. They are decimal strings, and the arithmetic is in integers.
 Rounding each row can lose a whole bill of small buckets, so the running total is rounded, and each row is the difference.
 
-**Names in a spreadsheet.** Valid names include `1e5`, `007`, `mar-1` and, for a lab, `-a1`. Quotes do not keep them text. `="007"` does, but then every other reader of the CSV gets a formula, and a leading apostrophe shows. So every bucket is written as `s3://NAME`, and every lab as `lab:NAME`.
+**Names in a spreadsheet.** Valid names include `1e5`, `007`, `mar-1` and, for a lab, `-a1`. Quotes do not keep them text: Gnumeric 1.12 read the first three, quoted, as 100000, 7 and a date. `="007"` does, but then every other reader of the CSV gets a formula, and a leading apostrophe shows. So every bucket is written as `s3://NAME`, and every lab as `lab:NAME`. Gnumeric read all of those as text. Excel was not tried.

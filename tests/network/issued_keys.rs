@@ -72,6 +72,10 @@ async fn a_key_begins_and_ends_at_every_gateway_at_once(postgres: bool) {
     }
     let keys: Vec<KeyInfo> = rig.cli(["access-key", "list", "--json"]).await.json_lines();
     assert_eq!(Vec::from_iter(keys.iter().map(|key| key.expired)), [false, true]);
+
+    let mistyped = text.replace(r#"tenant = "lab""#, r#"tenant = "Lab""#);
+    daemon::write_atomically(&file, mistyped.as_bytes()).unwrap();
+    rig.cli(["gateway", "tenant", "list"]).await.fails_with(r#"for "Lab", which is not a tenant"#);
 }
 
 #[tokio::test]

@@ -113,6 +113,8 @@ pub enum TenantError {
     NoSuchKey,
     #[error("that tenant was given only {0} credits; take back no more than that")]
     Overdrawn(Credits),
+    #[error("the key {0} is for {1:?}, which is not a tenant; correct the file, or revoke the key")]
+    StrayKey(String, String),
     #[error(
         "a prefix is a folder's name, such as run-17/raw, with no `*`, `.`, `..` or empty part"
     )]
@@ -243,6 +245,12 @@ impl Tenants {
         let keys =
             self.keys.iter().filter(move |(_, key)| key.tenant == name && self.is_backed(key));
         keys.map(|(id, _)| id.as_str())
+    }
+
+    /// Fails for a key whose tenant is not in the file, as after a slip in editing it by hand.
+    pub fn check_keys(&self) -> Result<(), TenantError> {
+        let stray = self.keys.iter().find(|(_, key)| !self.tenants.contains_key(&key.tenant));
+        stray.map_or(Ok(()), |(id, key)| Err(TenantError::StrayKey(id.clone(), key.tenant.clone())))
     }
 
     /// Whose access key this is, and its secret.

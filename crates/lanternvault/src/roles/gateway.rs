@@ -287,5 +287,6 @@ async fn list(config: &gateway::Config, out: Output) -> Result<()> {
             }),
             format_args!("{name}: {account}; keys: {ids}"),
         )
-    })
+    })?;
+    Ok(tenants.check_keys()?)
 }
