@@ -23,9 +23,10 @@ use serde_json::json;
 use super::contents::{Likeness, OLDER, likeness};
 use super::drawer::{Kept, OwnDrawer};
 use super::kept::{Damage, Own};
+use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked, exclusion};
 use super::progress::Progress;
-use super::receipt::check_file;
+use super::receipt::check_file_with_key;
 use super::retry::despite_refusals;
 use super::transfer::{TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
@@ -72,6 +73,8 @@ pub(crate) struct Collect {
     #[arg(long)]
     accept_deletions: bool,
     #[command(flatten)]
+    key: LabKey,
+    #[command(flatten)]
     options: TransferOptions,
 }
 
@@ -84,6 +87,7 @@ struct Collector {
     upkeep: Option<Upkeep>,
     /// The lab's own copies, by key.
     copies: BTreeMap<String, Local>,
+    key: LabKey,
     accepts_changes: bool,
     /// Whether a wait for fresh proofs has timed out. In an outage, a wait for each file would take hours.
     has_waited_in_vain: Cell<bool>,
@@ -125,6 +129,7 @@ impl Collect {
             kept,
             upkeep,
             copies: copies.into_iter().map(|it| (it.place.key.clone(), it)).collect(),
+            key: self.key.clone(),
             accepts_changes: self.accept_changes,
             has_waited_in_vain: Cell::new(false),
             fetches: Turns::new(CHECKS_AT_ONCE),
@@ -214,6 +219,7 @@ impl Collector {
         match self.is_kept(&shown).await {
             Ok(true) => self.keep(shown, own, copy.is_some()).await,
             unproven => {
+                self.has_waited_in_vain.set(true);
                 // Its nodes may come back, and then nothing else could read it.
                 if own.is_none() {
                     self.keep(shown, None, copy.is_some()).await?;
@@ -229,8 +235,10 @@ impl Collector {
         let Some(Local { path, size_bytes, .. }) = copy else {
             return Ok(daemon::blocking(move || checker.verify(&shown).map(|()| shown)).await?);
         };
+        // A missing key is no reason to upload the file again.
+        self.key.cipher(&shown, 0)?;
         let (_turn, stamp) = (self.comparisons.take(*size_bytes).await, Stamp::of(path)?);
-        let shown = check_file(shown, &checker, path).await;
+        let shown = check_file_with_key(shown, &checker, path, &self.key).await;
         ensure!(Stamp::of(path)? == stamp, "{} is still being written", path.display());
         shown.with_context(|| {
             format!("{} is not shown to be saved, so upload it again", path.display())

@@ -1,6 +1,6 @@
 //! The files on this machine that are to be saved, and the names that they will have.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::fmt::Arguments;
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -11,6 +11,7 @@ use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
 use glob::{MatchOptions, Pattern, PatternError};
+use metadata::encryption::encrypted_parts;
 use protocol::Receipt;
 use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
@@ -75,8 +76,8 @@ pub(super) struct Local {
     pub(super) path: PathBuf,
     pub(super) place: Place,
     pub(super) size_bytes: u64,
-    /// Whether its name has a file of the same size.
-    may_be_saved: bool,
+    /// Whether its name has a file.
+    is_listed: bool,
 }
 
 impl Selection {
@@ -96,10 +97,10 @@ impl Selection {
             Err(error) if error.is_not_found() => Vec::new(),
             listed => listed?,
         };
-        let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size_bytes)).collect();
+        let keys: HashSet<_> = listed.into_iter().map(|it| it.key).collect();
         // Such a catalogue may lack a newer version, so then every file is sent again.
         for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {
-            file.may_be_saved = sizes.get(&file.place.key) == Some(&Some(file.size_bytes));
+            file.is_listed = keys.contains(&file.place.key);
         }
         Ok(walked)
     }
@@ -130,7 +131,7 @@ impl Selection {
         let (copy, size_bytes) =
             copied.await.context("cannot copy standard input: set TMPDIR to a folder with room")?;
         let (path, place) = (copy.to_path_buf(), self.to.clone());
-        let files = vec![Local { path, place, size_bytes, may_be_saved: false }];
+        let files = vec![Local { path, place, size_bytes, is_listed: false }];
         Ok(Walked { files, failures: Vec::new(), _input: Some(copy) })
     }
 
@@ -235,7 +236,7 @@ impl Selection {
             return Ok(None);
         }
         let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
-        Ok(Some(Local { path: entry.into_path(), place, size_bytes, may_be_saved: false }))
+        Ok(Some(Local { path: entry.into_path(), place, size_bytes, is_listed: false }))
     }
 
     fn place_of(&self, file: &Path) -> Result<Place> {
@@ -331,7 +332,8 @@ fn warn_if_not_kept(entry: &DirEntry, note: impl Fn(Arguments)) {
 
 impl Local {
     /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name,
-    /// in a version that is no step back from the lab's `own`.
+    /// in a version that is no step back from the lab's `own`. Neither a size nor a date is believed.
+    /// It fails if that name's file is under a key of the lab's, which an upload would leave off.
     pub(super) async fn kept_already(
         &self,
         s3: &S3,
@@ -339,18 +341,21 @@ impl Local {
         upkeep: Option<&Upkeep>,
         own: Option<&Own>,
     ) -> Result<Option<Receipt>> {
-        let Some(upkeep) = upkeep else { return Ok(None) };
-        let saved = self.saved_before(s3, checker).await;
+        if !self.is_listed {
+            return Ok(None);
+        }
+        let Ok(Some(shown)) = self.place.settled_receipt(s3).await else { return Ok(None) };
+        ensure!(
+            encrypted_parts(&shown.claim.entry.label).is_empty(),
+            "{} is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \
+             erased: upload it with the tool that saved it, or `rm` it first",
+            self.place
+        );
+        let has_same_size = shown.claim.entry.size_bytes() == self.size_bytes;
+        let Some(upkeep) = upkeep.filter(|_| has_same_size) else { return Ok(None) };
+        let saved = check_file(shown, checker, &self.path).await.ok();
         let saved = saved.filter(|it| own.is_none_or(|own| !own.outdates(it)));
         let Some(receipt) = saved else { return Ok(None) };
         Ok(upkeep.keeps(&receipt).await?.then_some(receipt))
-    }
-
-    /// Neither a size nor a date is believed.
-    async fn saved_before(&self, s3: &S3, checker: &Checker) -> Option<Receipt> {
-        if !self.may_be_saved {
-            return None;
-        }
-        check_file(self.place.settled_receipt(s3).await.ok()??, checker, &self.path).await.ok()
     }
 }
