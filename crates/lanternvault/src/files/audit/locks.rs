@@ -36,7 +36,9 @@ pub(super) async fn add_to(
 ) -> Option<Vec<HiddenLock>> {
     let folder = format!("{}/", place.key.trim_end_matches('/'));
     let mut locks = BTreeMap::new();
-    for it in s3.locked_versions(&place.bucket, &place.key).await.ok()? {
+    for it in
+        place.list(async |prefix| s3.locked_versions(&place.bucket, prefix).await).await.ok()?
+    {
         if place.key.is_empty() || it.key == place.key || it.key.starts_with(&folder) {
             let until = it.retention.and_then(|it| timestamp(it.until));
             let lock =
