@@ -53,7 +53,7 @@ At 3,000 a second, connections were closed and the benchmark itself ran out of o
 | One new peak of open uploads counted as growth, so a second stock client was refused | It takes three, in different seconds. A retry of a refused put may wait |
 | In a stall the measured rate is zero, and a light tenant's few puts looked like growth: 24 of about 100 were refused in one run | A tenant with under 1 MiB queued is never refused |
 
-**The measurements are weak.** All used test-profile binaries on four cores of a machine whose load was between 100 and 1,200, and each is one run. Three alternating runs of each build were planned, and were not made. "Before" is c6a24752. "Midway" lacks the last row above, and the last two rows of the table of floods.
+**The measurements are weak.** All used test-profile binaries on four cores of a machine whose load was between 100 and 1,200, and each is one run. Three alternating runs of each build were planned, and were not made. Two idle networks had been left running on the same cores during the runs of the final build and those marked "before". "Before" is c6a24752. "Midway" lacks the last row above, and the last two rows of the table of floods.
 
 `overload --nodes 6 --regions 3`. The rates are those of the second half, in MB/s of lab data.
 
@@ -102,5 +102,5 @@ At 3,000 a second, the midway build used up the gateway's connections, which is 
 | anonymous memory, MB | 186 | 216 | 229 | 239 | 221 | 222 |
 | the catalogue's file, MB | 5 | 11 | 14 | 15 | 18 | 21 |
 
-It then jumped to 350 MB by minute 22 and to 395 MB by minute 25, and stayed there. The cause was not found, though builds had begun to starve the machine. Four fifths of the memory was in mimalloc's huge pages: without them a second run had 53 MB after three minutes.
+It then jumped to 350 MB by minute 22 and to 395 MB by minute 25, and stayed there. The cause was not found. At minute 13, four fifths of the memory was in mimalloc's huge pages: without them a second run had 53 MB after three minutes.
 SQLite's cache of pages grows with the catalogue until it holds 64 MiB, which would explain a steady megabyte a minute for the first hour. No run was long enough to show that it stops, and nothing was changed.
