@@ -190,10 +190,13 @@ async fn verifiers_that_are_all_killed_sign_the_same_receipt_again_and_no_fork()
     assert!(!is_locked(payer, &terms, &fork, signed_by_all(&scene, &fork, &commits)).await);
     let certify = || payer.network.certify_batch(terms.id.sector, placed(&first));
     certify().await.unwrap();
-    // If the one that goes was needed, the certificate comes with the seal.
-    scene.rig.replace_verifier(&verifiers[0]).await;
-    wait_for("a certificate after the handover", async || certify().await.is_ok()).await;
     assert_eq!(payer.close_lane(terms.id).await, kept(&[&first]));
+    // A handover can outlast the ledger's list of batches, and then the whole segment is certified.
+    scene.rig.replace_verifier(&verifiers[0]).await;
+    wait_for("a certificate after the handover", async || {
+        certify().await.is_ok() || payer.network.certify(terms.id.sector, 1).await.is_ok()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -262,8 +265,10 @@ async fn receipts_stand_when_one_verifier_is_gone_for_good_and_another_loses_its
     fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
     verifiers[0].restart().await;
     wait_until_it_answers(rig, &verifiers[0]).await;
-    rig.replace_verifier(&verifiers[1]).await;
-    assert_eq!(scene.payer.close_lane(terms.id).await, kept(&[&first]));
+    // The ledger may have forgotten the list by the end of the handover.
+    let (end, _) =
+        tokio::join!(scene.payer.close_lane(terms.id), rig.replace_verifier(&verifiers[1]));
+    assert_eq!(end, kept(&[&first]));
     let sector = scene.payer.locate(terms.id.sector).await.unwrap();
     scene.keeps(&sector, placed(&first), &first.bytes).await;
     lane_with_a_receipt(&scene).await;
