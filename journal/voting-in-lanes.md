@@ -61,5 +61,5 @@ A cheater can still withhold the opening, as it could withhold the batch before.
 ## What remains
 
 - Power cuts around each sync are only simulated. On processes the verifiers are killed together, which loses no written byte.
-- More than f journals that are put back before any witness calls can give stale tips. The verifiers stop once 2f+1 have learned of it, and not if fewer have.
+- More than f journals that are put back before any witness calls can give stale tips. The verifiers stop only if 2f+1 learn of it within about 2 s of each other.
 - A false chunk that a later slot draws is an ordinary fault, with no forfeit of its own.
