@@ -42,7 +42,9 @@ pub(crate) fn python(rig: &Rig) -> tokio::process::Command {
     let mut python = rig.command("python3");
     python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/boto"));
     python.env("LANTERNVAULT", rig::binary());
-    python.env("SPOOL", rig.gateways()[0].data_dir.join("spool"));
+    let gateway = &rig.gateways()[0];
+    let shared = gateway.config::<gateway::Config>().shared_dir;
+    python.env("SPOOL", shared.as_ref().unwrap_or(&gateway.data_dir).join("spool"));
     python.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE").arg("-B");
     python
 }

@@ -46,7 +46,7 @@ impl Api {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let done = Box::pin(self.save_parts(&request, name.clone())).await?;
         if let Some(version) = done.version_id.as_deref().and_then(Serial::parse) {
-            early::allow_soon(&request, version);
+            early::allow_soon(&request, version, done.server_side_encryption.is_some());
             self.until_sealed(&name, version).await?;
         }
         Ok(done)
@@ -102,7 +102,7 @@ impl Api {
             .await?;
 
         let done = output(request, &name, &file, flight.version);
-        early::allow_soon(request, flight.version);
+        early::allow_soon(request, flight.version, done.server_side_encryption.is_some());
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
         self.completed(request, &name, upload, &file.etag).await.map_err(|_| error)

@@ -19,6 +19,8 @@ use sync_wrapper::SyncStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::encryption;
+
 /// A status that can say what went wrong is better, so it is given this long.
 const SILENCE: Duration = Duration::from_secs(10);
 /// The AWS SDK for C++, which pyarrow uses, gives up after 3 s of less than a byte a second.
@@ -34,20 +36,22 @@ const VERSION_ID: &str = "x-amz-version-id";
 #[derive(Default, Clone)]
 pub(crate) struct Early(watch::Sender<Option<Leave>>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Leave {
     version: Option<Serial>,
     is_urgent: bool,
+    /// The answer says in a header that the gateway's key encrypts the file.
+    is_sse_s3: bool,
 }
 
 /// Says that a request has passed its checks, and that its body alone can tell the rest.
 pub(crate) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
-    give(request, Leave { version, is_urgent: false });
+    give(request, Leave { version, ..Leave::default() });
 }
 
 /// The same for a completion, which often has to wait in ordinary use.
-pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial) {
-    give(request, Leave { version: Some(version), is_urgent: true });
+pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial, is_sse_s3: bool) {
+    give(request, Leave { version: Some(version), is_urgent: true, is_sse_s3 });
 }
 
 fn give<T>(request: &S3Request<T>, leave: Leave) {
@@ -68,16 +72,17 @@ impl Early {
             let leave = || *self.0.borrow();
             if leave().is_some_and(|it| it.is_urgent) { sleep(SHORT_SILENCE) } else { silence }
                 .await;
-            leave().and_then(|it| it.version)
+            leave().unwrap_or_default()
         };
         tokio::select! {
             response = &mut pending => response,
-            version = overdue => stand_in(pending, version),
+            leave = overdue => stand_in(pending, leave),
         }
     }
 }
 
-fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) -> HttpResponse {
+fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResponse {
+    let version = leave.version;
     let pending = pending.map(move |response| unless_contradicted(response, version)).boxed();
     let rest = stream::unfold(Some(pending), async |pending| {
         let mut pending = pending?;
@@ -93,6 +98,9 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) 
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
         headers.insert(VERSION_ID, version);
+    }
+    if leave.is_sse_s3 {
+        headers.insert(encryption::BY_GATEWAY, HeaderValue::from_static(encryption::AES256));
     }
     response
 }
@@ -128,7 +136,7 @@ mod tests {
 
     /// The status, the body, and whether the body came to a proper end.
     async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
-        let leave = Leave { version: None, is_urgent: false };
+        let leave = Leave::default();
         let early = Early(watch::Sender::new(allowed.then_some(leave)));
         let refusal = async move {
             sleep(wait).await;
@@ -167,9 +175,9 @@ mod tests {
         };
         request.extensions.insert(early.clone());
         let completion = async move {
-            allow_soon(&request, first);
+            allow_soon(&request, first, true);
             sleep(wait).await;
-            allow_soon(&request, saved);
+            allow_soon(&request, saved, true);
             sleep(SILENCE).await;
             let mut response = HttpResponse::default();
             response.headers_mut().insert(VERSION_ID, saved.to_string().try_into().unwrap());
@@ -190,7 +198,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_completion_that_waits_is_never_too_quiet_for_pyarrow() {
-        let leave = Leave { version: None, is_urgent: true };
+        let leave = Leave { is_urgent: true, ..Leave::default() };
         let (early, began) = (Early(watch::Sender::new(Some(leave))), Instant::now());
         let body = early.answer(Box::pin(std::future::pending())).await.into_body();
         assert!(began.elapsed() < Duration::from_secs(3));
