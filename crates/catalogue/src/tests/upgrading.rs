@@ -22,7 +22,7 @@ on_both! {
 const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
 /// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
 const LENT_COLUMNS: &[(&str, &str)] =
-    &[("runs", "commits"), ("head", "unheeded"), ("versions", "checksum")];
+    &[("runs", "commits"), ("runs", "vouched"), ("head", "unheeded"), ("versions", "checksum")];
 const LENT_TABLE: &str = "
     CREATE TABLE charges (tenant TEXT, month BIGINT, bucket TEXT, files BIGINT, size_bytes BIGINT,
         uploads BIGINT, renewals BIGINT, other BIGINT, refunds BIGINT, changed BIGINT,
