@@ -8,7 +8,7 @@ use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
     SectorsOf,
 };
-use protocol::calls::report::{CustodyOf, GetStatus};
+use protocol::calls::report::{CustodyOf, GetStatus, StatusOf};
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, ReadClock, Submit,
@@ -92,6 +92,7 @@ impl Verifiers {
             question::<CustodyOf>,
             question::<IsDecoded>,
             question::<GetStatus>,
+            question::<StatusOf>,
             question::<TermsOf>,
             question::<EndOfLane>,
         ];
