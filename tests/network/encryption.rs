@@ -6,6 +6,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use rig::{BUCKET, Setup, random_bytes};
 
+use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 use crate::endings::lose_the_catalogue;
 use crate::s3::boto;
@@ -13,12 +14,12 @@ use crate::secrets::{files, spellings};
 
 #[tokio::test]
 async fn encryption_behaves_as_in_s3_on_sqlite() {
-    boto(&Setup { read_cache_mib: 16, ..Setup::default() }.start().await, "encryption").await;
+    boto(&Setup { read_cache_mib: 16, ..for_large_files() }.start().await, "encryption").await;
 }
 
 #[tokio::test]
 async fn encryption_behaves_as_in_s3_on_postgres() {
-    boto(&Setup { postgres: true, ..Setup::default() }.start().await, "encryption").await;
+    boto(&Setup { postgres: true, ..for_large_files() }.start().await, "encryption").await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::damage::three_nodes;
 use crate::endings::{close_sectors, lose_the_catalogue, wait_for_end_of_term};
-use crate::s3::{boto, config, is_admitted, usage};
+use crate::s3::{boto, config, usage};
 
 #[tokio::test]
 async fn locks_behave_as_in_s3_on_sqlite() {
@@ -34,13 +34,9 @@ async fn locked_versions_outlive_a_stolen_key_and_rebuilds(postgres: bool) {
     aws("put-object-legal-hold --key=held --legal-hold=Status=ON").await.ok();
     close_sectors(&rig).await;
 
-    // Sectors close in every window, so pads can run short.
-    let delete = async |key| {
-        wait_for("a deletion", async || is_admitted(s3.delete(BUCKET, key).await)).await
-    };
-    delete("dated").await;
+    s3.delete(BUCKET, "dated").await.unwrap();
     let overwrite = rig.save("held", &random_bytes(1000)).await;
-    wait_for("the switch", async || is_admitted(s3.switch_renewal(BUCKET, false).await)).await;
+    s3.switch_renewal(BUCKET, false).await.unwrap();
     let out = rig.path("audit").display().to_string();
     let audit = rig.cli(["audit", &format!("s3://{BUCKET}"), "--json", "--out", &out]).await;
     let report: Value = serde_json::from_str(&audit.stdout).unwrap();
@@ -48,7 +44,7 @@ async fn locked_versions_outlive_a_stolen_key_and_rebuilds(postgres: bool) {
     assert_eq!(report["hidden_locks"][0]["lock"], dated);
     assert_eq!(report["hidden_locks"][1]["lock"]["legal_hold"], true);
     assert_eq!(report["files"][0]["lock"], Value::Null);
-    delete("held").await;
+    s3.delete(BUCKET, "held").await.unwrap();
     Tenants::edit(&tenants, |it| it.debit("lab", it.credit_of("lab"))).unwrap();
     let spent = usage(&rig).spent;
 
