@@ -24,4 +24,6 @@ A version alone is not enough. A gateway that rescues a file from a lost segment
 
 **What we guessed wrong.** The first build compared times to the millisecond, and so skipped nothing: S3's listing of objects gives whole seconds. The test that counts a second run's requests caught it.
 
+`put --wait-sealed` looked like a safe last check after any tool. But `put` cannot match the receipt of an SSE-C file with the bytes on disk, so it would have sent the file again without its key, for good. It now refuses such a name.
+
 **The dry run** shares `quote`'s code, and asks the same function as `put` whether a file is skipped. `quote` had checked 8 files at a time, and now takes the same turns as `put`.

@@ -45,12 +45,6 @@ async fn nothing_but_the_lab_s_key_opens_a_file_and_that_needs_no_gateway() {
     );
     let saved: serde_json::Value = rig.aws(put.split(' ')).await.json();
     lose_the_catalogue(&rig).await;
-    for local in ["in", "other"] {
-        rig.cli(["put", &path(local), url]).await.fails_with("a copy that needs no key");
-    }
-    let collect = ["receipts", url, "--data", &path("in"), "--sse-c-key-file", &path("key")];
-    rig.cli(&collect[..4]).await.fails_with("--sse-c-key-file");
-    rig.cli(collect).await.ok();
     copy(url, &path("by-s3")).await;
     rig.cli(["get", url, &path("by-name"), "--sse-c-key-file", &path("key")]).await.ok();
     rig.cli(["receipt", url, "--out=receipt"]).await.ok();

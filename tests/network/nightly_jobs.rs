@@ -141,3 +141,20 @@ async fn a_dry_run_names_what_put_then_sends_and_changes_nothing() {
     poor.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
     Ran::of(poor.args(["put", "-n", "in", "s3://survey"])).await.fails_with("more than you have");
 }
+
+#[tokio::test]
+async fn a_file_under_a_labs_key_is_checked_with_that_key_and_is_never_put_without_it() {
+    let (rig, url) = (three_nodes().start().await, "s3://survey/file");
+    for (name, size_bytes) in [("key", 32), ("file", 100_000), ("other", 32)] {
+        fs::write(rig.path(name), random_bytes(size_bytes)).unwrap();
+    }
+    rig.s3().ensure_bucket("survey").await.unwrap();
+    rig.aws(["s3", "cp", "file", url, "--sse-c=AES256", "--sse-c-key=fileb://key"]).await.ok();
+    for local in ["file", "other"] {
+        rig.cli(["put", local, url]).await.fails_with("a copy that needs no key");
+    }
+    assert_eq!(usage(&rig).versions, 1);
+    let collect = ["receipts", url, "--data=file", "--sse-c-key-file=key"];
+    rig.cli(&collect[..3]).await.fails_with("--sse-c-key-file");
+    rig.cli(collect).await.ok();
+}
