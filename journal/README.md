@@ -32,7 +32,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [checking, and not guessing](checking-not-guessing.md) · [restoring a folder from receipts](restoring-from-receipts.md) · [where f+1 verifiers are not enough](old-answers.md)
 [collecting receipts](collecting-receipts.md) · [keys that a lab issues](keys-that-a-lab-issues.md) · [monthly statements](monthly-statements.md)
 
-**Speed.** [A benchmark across regions](run-across-regions.md) · [the planner held back a real day](pacing-a-real-day.md) · [what a byte costs a gateway, and why folders were slow](large-files-and-copies.md) · [refusing uploads by their expected wait](overload.md) · [quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [the seal queue](seal-queue.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
+**Speed.** [A benchmark across regions](run-across-regions.md) · [the slow receipts of lanes](slow-receipts.md) · [receipts that waited for TCP's window](congestion-windows.md) · [the planner held back a real day](pacing-a-real-day.md) · [what a byte costs a gateway, and why folders were slow](large-files-and-copies.md) · [refusing uploads by their expected wait](overload.md) · [quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [the seal queue](seal-queue.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md) · [a real day on 150 machines](a-real-day.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md), and [of the gateways](gateway-simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·

@@ -97,7 +97,7 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     """The costs count until every byte is sealed, and leave out the reading back that follows."""
     listed, began = network.folder / "receipts.json", time.time()
     argv = [options.fleet, network.layout, f"--small-receipts={listed}", *arguments.split()]
-    argv += ["--harmed" if options.fault else "--hurry"]
+    argv += ["--hurry", "--harmed"] if options.fault else ["--hurry"]
     argv += ["--shared-catalogue"] if options.postgres else []
     before = sealed = usage.totals(network)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
