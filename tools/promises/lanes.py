@@ -3,11 +3,12 @@
 import math
 import random
 import shutil
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 
-from network import QUICK, Net, Process, Regions, Replacements, between, each, flip, kill, now, start, until
+from network import QUICK, Net, Process, Regions, Replacements, between, each, flip, kill, now, send, start, until
 from recovery import credit_is_conserved, steady_load, until_all_answer
 from strains import AFTER_HANDOVER_S, RESUMES_WITHIN_S, resumes
 
@@ -41,6 +42,17 @@ def inflight(net: Net) -> None:
         until_all_answer(net, "after the rebuild")
         resumes(net, 0, "after the rebuild")
 
+    def old_catalogue_in_a_halt() -> None:
+        copy = net.snapshot_catalogue()
+        time.sleep(rng.choice([0.2, 2]))
+        with net.harm("pause", paused := some(net.verifiers, faults + 1)):
+            send(paused, signal.SIGSTOP)
+            kill(net.gateways)
+            net.reset_catalogue(copy)
+            start(net.gateways)
+            time.sleep(12)
+            send(paused, signal.SIGCONT)
+
     def nodes_reach_too_few() -> None:
         nodes = some(fragile, 2)
         links = between(nodes + net.gateways, some(net.verifiers, faults + 1))
@@ -48,6 +60,7 @@ def inflight(net: Net) -> None:
 
     harms: list[Callable[[], None]] = [
         only_clients_have_the_receipts,
+        old_catalogue_in_a_halt,
         nodes_reach_too_few,
         lambda: cut("the receipt shares", [(it, to) for it in net.verifiers for to in net.gateways], []),
         lambda: cut("the nodes' replies", [(it, to) for it in net.nodes for to in net.gateways], []),

@@ -706,9 +706,9 @@ class Net:
 
         return complete, abort
 
-    def get(self, key, version=None, span=None, must=False, cached=False, **how):
+    def get(self, key, version=None, span=None, must=False, cached=False, headers={}, **how):
         """Unless it may be `cached`, the bytes must come from the nodes."""
-        headers = ({"range": "bytes=%d-%d" % span} if span else {}) | ({} if cached else {"cache-control": "no-cache"})
+        headers = headers | ({"range": "bytes=%d-%d" % span} if span else {}) | ({} if cached else {"cache-control": "no-cache"})
         t0, reply = now(), self.call("GET", key, {"versionId": version} if version else {}, headers, **how)
         return self.record("read", t0, key=key, asked=version, range=span, must=must, cached=cached, gateway=how.get("gateway", 0),
                            status=reply.status, code=reply.code, cut=reply.cut, length=len(reply.body), digest=digest(reply.body),

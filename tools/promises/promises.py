@@ -12,13 +12,13 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
-import commands, lanes, recovery, strains, upgrades
+import commands, lanes, protections, recovery, strains, upgrades
 from history import Check, content, load, outcome
 from network import ANONYMOUS, BASE_PORT, LEDGER, PART, QUICK, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
 from network import Replacements, replace_ledger, say, send, start, until, xml
 from strains import AFTER_HANDOVER_S
 
-SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS + lanes.SCENARIOS + commands.SCENARIOS}
+SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS + lanes.SCENARIOS + commands.SCENARIOS + protections.SCENARIOS}
 
 
 def fails_enough(passes):
@@ -335,11 +335,10 @@ def halt(net):
             kill(holders[:2])
             phase("and two nodes dead")
             start(holders[:2])
-        # docs/operations/s3.md promises this only of a gateway that is alone on its catalogue.
         restart(net.gateways)
-        phase("and the gateway restarted", len(net.gateways) == 1)
+        phase("and the gateway restarted")
         restart(net.gateways)
-        phase("and the gateway restarted again", len(net.gateways) == 1)
+        phase("and the gateway restarted again")
         send(frozen, signal.SIGCONT)
         took = until(lambda: outcome(net.put(f"lab/cold/{next(net.ids)}", net.file(99))) == "saved", 120)
         net.claim("resumes", took < math.inf, f"an upload is saved {took} s after the thaw")
@@ -1953,13 +1952,7 @@ def wages(net):
     def books():
         """The status as the next window opens, and all the credit that there is."""
         net.next_window()
-        for _ in range(20):
-            status = net.sure_status()
-            accounts = {status["treasury"], net.gateways[0].id, *(it["operator"] for it in status["nodes"])}
-            held = sum(net.cli("balance", account)[0]["balance"] for account in accounts)
-            if all(net.sure_status()[name] == status[name] for name in ("window", "escrow")):
-                return status, held + status["escrow"] + sum(it["balance"] + it["withheld"] + it["collateral"] for it in status["nodes"])
-        raise AssertionError("the books did not stand still")
+        return recovery.books(net)
 
     def one_window(what, meanwhile=lambda: None, dead=None):
         before, credit = books()
@@ -1996,7 +1989,7 @@ def main():
     parser.add_argument("--postgres", action="store_true", help="keep the catalogue in a PostgreSQL that the run starts and harms")
     parser.add_argument("--out", metavar="DIR", help="keep the history and the logs here")
     args = parser.parse_args()
-    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling", "inflight") else 1)
+    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling", "inflight", "keys") else 1)
     isolate()
     net = Net(args)
     say("checking", net.binary)

@@ -52,24 +52,25 @@ def verdicts_and_pay_stay(net: Net, when: str) -> Iterator[None]:
     net.claim("pay_is_not_withdrawn", not poorer, f"{when}, these nodes have less: {poorer}", quiet=True)
 
 
-def all_credit(net: Net) -> int:
-    """Every balance, escrow and collateral, added up while nothing is being saved."""
+def books(net: Net) -> tuple[dict[str, Any], int]:
+    """The status, and every balance, escrow and collateral, added up while nothing is being saved."""
     for _ in range(30):
         status = net.sure_status()
         accounts = {status["treasury"], net.gateways[0].id, *(node["operator"] for node in status["nodes"])}
-        said = each(lambda account: net.cli("balance", account), accounts)
+        # A lane's rent moves credit between two accounts, and can leave the escrow as it was.
+        said, said_again = [each(lambda account: net.cli("balance", account), accounts) for _ in range(2)]
         again = net.sure_status()
-        if all(said) and all(again[name] == status[name] for name in ("window", "escrow")):
+        if all(said) and said == said_again and all(again[name] == status[name] for name in ("window", "escrow")):
             at_nodes = sum(node["balance"] + node["withheld"] + node["collateral"] for node in status["nodes"])
-            return sum(lines[0]["balance"] for lines in said) + status["escrow"] + at_nodes
+            return status, sum(lines[0]["balance"] for lines in said) + status["escrow"] + at_nodes
     raise AssertionError("the books did not stand still")
 
 
 @contextlib.contextmanager
 def credit_is_conserved(net: Net, when: str) -> Iterator[None]:
-    before = all_credit(net)
+    _, before = books(net)
     yield
-    after = all_credit(net)
+    _, after = books(net)
     net.claim("credit_is_conserved", before == after, f"there were {before} credits, and {when} {after}")
 
 
