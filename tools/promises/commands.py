@@ -37,6 +37,9 @@ def ahead(net: Net) -> None:
     """Across regions, each command is given a file the moment that it has a receipt, which the ledger may yet lack."""
     net.launch(cuts=True, **QUICK | dict(sector_segments=1))
     Regions(net, 0.04)
+    # Proofs must be under way again before an audit can pass.
+    net.next_window()
+    net.next_window()
     for command in net.rng.sample(6 * ["renew", "audit", "get"], 18):
         write = net.save(f"lab/cold/{next(net.ids)}", 200_000)
         receipt, path = net.dir / "receipt", net.dir / f"got-{next(net.ids)}"
@@ -62,6 +65,10 @@ def folders(net: Net) -> None:
     folder, receipts = net.dir / "survey", Path(net.env["LANTERNVAULT_RECEIPTS"]) / "survey"
     names = [f"run-{number % 3}/file-{number}" for number in range(30)]
     write_files(net, folder, names)
+    balance = net.balance()
+    succeeds(net, "serves", "put", folder, "s3://survey/", "--dry-run")
+    traces = [net.call("HEAD", "survey").status != 404, receipts.exists(), net.balance() != balance]
+    net.claim("dry_runs_change_nothing", not any(traces), f"it left a bucket, receipts or a charge: {traces}")
     with steady_load(net):
         bad = [folder / os.fsdecode(b"not-utf8-\xff"), folder / "link-out"]
         bad[0].touch()
@@ -90,7 +97,12 @@ def folders(net: Net) -> None:
         net.claim("bad_entries_stop_nothing", done.returncode and names[-1] in done.stderr and not lacking, figure)
         net.note(f"it also left {sorted(fetched.keys() - rest.keys())}")
     net.settle()
-    write_files(net, folder, names[-3:])
+    succeeds(net, "serves", "receipts", "s3://survey/", "--data", folder)
+    for name in names[-3:]:
+        (folder / name).write_bytes(bytes(byte ^ 1 for byte in (folder / name).read_bytes()))
+    done = run(net, "receipts", "s3://survey/", "--data", folder)
+    is_named = all(name in done.stderr for name in names[-3:])
+    net.claim("other_bytes_are_noticed", done.returncode and is_named, repr(done.stderr))
     succeeds(net, "serves", "put", folder, "s3://survey/")
     with net.harm("kill", dead := net.gateways + net.verifiers + net.rng.sample(net.nodes, 2), lasting=True):
         kill(dead)
