@@ -190,9 +190,11 @@ async fn verifiers_that_are_all_killed_sign_the_same_receipt_again_and_no_fork()
     assert!(!is_locked(payer, &terms, &fork, signed_by_all(&scene, &fork, &commits)).await);
     let certify = || payer.network.certify_batch(terms.id.sector, placed(&first));
     certify().await.unwrap();
-    assert_eq!(payer.close_lane(terms.id).await, kept(&[&first]));
     // A handover can outlast the ledger's list of batches, and then the whole segment is certified.
-    scene.rig.replace_verifier(&verifiers[0]).await;
+    let end = async || payer.network.ask(&EndOfLane(terms.id), PATIENCE).await.ok();
+    let handover = scene.rig.replace_verifier(&verifiers[0]);
+    let (end, _) = tokio::join!(wait_for_some("the lane to close", end), handover);
+    assert_eq!(end, kept(&[&first]));
     wait_for("a certificate after the handover", async || {
         certify().await.is_ok() || payer.network.certify(terms.id.sector, 1).await.is_ok()
     })

@@ -342,6 +342,17 @@ fn when_every_node_is_slow_batches_are_left_to_finish() {
 }
 
 #[test]
+#[should_panic(expected = "sectors were wasted")]
+fn nodes_that_are_busy_for_a_while_cost_few_new_sectors() {
+    let sectors = |faults: &[_]| {
+        let files = steady(LAB, 2.0, SMALL_FILES, seconds(60));
+        Run::of(one_machine(), 1, faults, files).network.sectors()
+    };
+    let (calm, busy) = (sectors(&[]), sectors(&[(Fault::Busy, START..START + seconds(30))]));
+    assert!(busy <= calm * 4, "sectors were wasted: {busy}, against {calm}");
+}
+
+#[test]
 fn with_every_node_dead_files_are_refused_after_one_wait_and_saved_once_the_nodes_are_back() {
     let shape = one_machine();
     let wait = shape.profile.slot() * shape.profile.append_ticks + seconds(3);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use archive::planner::{AttemptId, BatchId, Command, Destination, Event, MaskFailure};
 use proof::{Batch, DataRoot, Layout};
+use protocol::calls::node::NodeError;
 use protocol::{
     BatchHeader, ChainHash, Credits, LaneId, Peer, Profile, PublicKey, REPLICAS, Rejection,
     SectorId, Tick,
@@ -51,6 +52,8 @@ pub(crate) enum Fault {
     Greedy(usize),
     /// All nodes share one core, on which each copy of a batch takes this long, and probes wait too.
     Starved(Duration),
+    /// Every node declines a lane's first batch, as it does while its seals are behind.
+    Busy,
     /// The gateway's reading of the ledger's clock moves five ticks at a time.
     JumpingClock,
     Halted,
@@ -321,6 +324,9 @@ impl Network {
     fn mask(&mut self, to: &Destination, seat: usize) -> Result<(), MaskFailure> {
         if self.has(Fault::Killed(to.nodes[seat].key.0[0].into())) {
             return Err(MaskFailure::NoAnswer);
+        }
+        if to.index == 0 && self.has(Fault::Busy) {
+            return Err(MaskFailure::Declined(NodeError::Busy));
         }
         if let Some(lane) = self.lane(to.lane) {
             lane.sent[to.index as usize].signatures += 1;
