@@ -7,6 +7,16 @@
 Across regions 80 ms apart, release 0.1 took 0.97 s for a small file's receipt, and 1.28 s at the p99. A batch made about 20 one-way trips, because consensus ordered it and then ordered the verdict on its first challenge.
 A sector has one owner, so nothing needs that order. Five trips are the least that allow a challenge drawn after the commitments: 0.20 s. The target is a p99 of 0.35 s.
 
+This is how the time divided on 48 machines in four regions:
+
+| where a receipt's time goes | mean, ms | one-way trips between regions |
+|---|---|---|
+| waiting for the next batch to leave | 52 | |
+| three nodes mask it, sync and sign | 98 | 2 |
+| the append is ordered | 263 | about 6 |
+| the beacon, the first challenge, the full check, and ordering their results | 323 | about 8 |
+| the certificate's shares | 41 | 1 |
+
 | option | one-way trips | why not |
 |---|---|---|
 | one vote for each batch | 3, without a challenge | An owner that forks leaves the tips A, A, B, B, which can hide a receipt for either. The model finds this even if the close waits for all four tips |
