@@ -27,3 +27,6 @@ A version alone is not enough. A gateway that rescues a file from a lost segment
 `put --wait-sealed` looked like a safe last check after any tool. But `put` cannot match the receipt of an SSE-C file with the bytes on disk, so it would have sent the file again without its key, for good. It now refuses such a name.
 
 **The dry run** shares `quote`'s code, and asks the same function as `put` whether a file is skipped. `quote` had checked 8 files at a time, and now takes the same turns as `put`.
+
+**What it costs.** [The guide](../docs/guides/moving-data-in.md#how-long-it-takes) has the times, from one run on a busy machine. The client's CPU time grows with the files: 10.5 s for 10,000 and 82 s for 100,000 in a first run, and 3.0 s and 26 s in a second,
+which still verifies every kept receipt on one thread. The second run on 10,000 files took 13 s for its 3 s of work, and we did not find out why. We did not measure whether any of this slows other clients' uploads.
