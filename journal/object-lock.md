@@ -42,7 +42,19 @@ Files of 100 bytes, to four nodes with a one-round seal and SQLite, from a test 
 | files 1 to 10,000, 256 at a time: the gateway's CPU time a file | 1.95 ms | 2.33 ms |
 | files 10,001 to 20,000 | 2.33 ms | 2.16 ms |
 
-The difference is within the noise. The run was meant to reach 100,000 files, and was stopped early to free the machine. `crates/catalogue/examples/locks.rs` times the catalogue alone.
+The difference is within the noise. The run was meant to reach 100,000 files, and was stopped early to free the machine.
+
+`crates/catalogue/examples/locks.rs` times the catalogue alone. These are microseconds a file, from one run of a test build on one shared core, with the database in memory:
+
+| | files | record, no lock | record, locked | lock later | list | renew |
+|---|---|---|---|---|---|---|
+| SQLite | 10 | 187 | 212 | 255 | 9 | 121 |
+| | 10,000 | 94 | 106 | 810 | 5 | 140 |
+| | 100,000 | 143 | 155 | 454 | under 1 | 42 |
+| PostgreSQL | 10 | 1,418 | 1,650 | 2,006 | 76 | 934 |
+| | 10,000 | 236 | 387 | 3,186 | 2 | 392 |
+
+PostgreSQL's 100,000 did not finish within the six minutes that the whole run had. At the rates above it needs nearly eight. Locking a saved file is the slow step, since those entries are recorded one at a time, and uploads in groups.
 
 Every upload now reads its bucket's settings, and every signed read looks up its lock. That is one query each, whose cost against the previous release was not measured. A put makes it alongside the check of its credit.
 
