@@ -25,25 +25,28 @@ One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now 
 
 ## The runs on lanes
 
-A model that wrote none of the code read the lanes against their rules, and then ran the check, with 13 new scenarios. **77 runs held, and 22 did not.** None showed a wrong byte, a lost or revived file, a stale answer or a contradicted receipt.
+A model that wrote none of the code read the lanes against their rules, and then ran the check, with 13 new scenarios. **101 runs held, and 26 did not.** None showed a wrong byte, a lost or revived file, a stale answer or a contradicted receipt.
 The binaries were an optimised test build. The runs shared their cores and disk with builds and other tests, at load averages of 90 to 1,300 on 32 cores, so most saved only a few files a second. Each run had a new seed.
 
 | commit | runs that held, with their seeds |
 |---|---|
 | c6a24752 | `absence` (19505487), `amnesia` (183875795), `bereft` (307310915), `blink` (590500095), `bulk` (563707290), `clone` (614584733), `cuts` (713782385), `dark` (331650447), `disks` (826693887), `flaps` (37829699), `fork` (988635739), `frozen` (790707530), `future` (553361843), `halt` (1030113336), `handover` (49823815), `incomplete` (966668077), `inflight` (341121526), `liars` (717060045), `marking` (115020612), `masked` (860984087), `mayhem` (319352706), `names` (995270518), `narrow` (1050196686), `orphans` (549549171), `races` (952485961), `regions` (889882162), `relapse` (535298742), `relayed` (44384674), `renewal` (293347761), `reopen` (680042860), `repair` (625503261), `replay` (943046100), `returns` (652303430), `rollback` (441249673), `scar` (562623596), `shards` (857834487), `shorthanded` (413116417), `smudges` (101590126), `snobs` (899312355), `term` (836837494), `twins` (775052659) |
 | f8dfe317 | `blackout` (475645313), `botched` (131000570), `cheat` (425170100), `chills` (406232164), `collude` (1007198258), `forgers` (523107497), `index` (318813089), `journals` (944404776), `leaks` (717741573), `newcomers` (560501946), `pruned` (480973211), `reseal` (908674570), `restore` (717261633), `uploads --postgres` (396685831), `wages` (335747037) |
-| d4ff1630 | `ahead` (863734300), `blink` (553896263), `bulk` (274890967), `cuts` (120032993), `encryption` (1061768617), `folders` (728310927), `gaps` (862219669), `halt --postgres` (47835382), `hostile` (819795012), `impostor` (650108877), `inflight` (118713061), `journals` (913461324), `keys` (694296318), `locks` (808157948), `mayhem` (109485549), `regions` (163404616), `rolling` (32972671), `safeguards` (833383112), `settings` (237659497), `signers` (61948788), `tenants` (747359111) |
+| d4ff1630 | `ahead` (863734300), `blink` (553896263), `buckets` (218686739), `bulk` (274890967), `cache` (111580613), `cuts` (120032993), `eclipses` (41417362), `encryption` (1061768617), `folders` (728310927), `fork` (312987722), `gaps` (862219669), `halt --postgres` (47835382), `hostile` (819795012), `impostor` (650108877), `inflight --verifiers 7` (70183401), `inflight` (118713061), `journals` (913461324), `keys` (694296318), `locks` (808157948), `mayhem` (109485549), `names --postgres` (810018990), `newcomers` (282718108), `regions` (163404616), `reopen` (640522327), `rolling` (32972671), `safeguards` (833383112), `settings` (237659497), `signers` (61948788), `tenants` (747359111) |
+| e979fef9 | `blink` (718214855), `bulk` (904228484), `encryption` (459270827), `inflight` (513623059), `keys` (398618633), `names` (699384165), `newcomers` (354161097), `races --postgres` (919273912), `regions` (849622328), `reopen` (322366223), `replay` (299244858), `returns` (785962104), `rolling` (833118108), `smudges` (508858827), `smudges` (610686354), `snobs` (193992013) |
 
-A promise was last checked on the last commit that lists one of its scenarios. These held on none of them: `buckets`, `cache`, `eclipses`, `production`, `soak`. So P62 was not checked, and nor were the promises that the list marks "once".
+A promise was last checked on the last commit that lists one of its scenarios. These held on none of them: `production`, `soak`. So P62 was not checked, and nor were the promises that the list marks "once".
 
 | run that did not hold | what happened | since |
 |---|---|---|
 | c6a24752: `newcomers` (122927013) | Two of five handovers stopped all uploads until the dead newcomer returned. A held handover discarded the deciding dealer's log, yet no lane could open | fixed |
-| c6a24752: `signers` (524431460, 608591187) | A rebuild could not certify 12 acknowledged files until a dead node returned. The first run killed a signer, so it also waited out a leeway, as release 0.1 did twice. The signer now loses its journal instead | fixed |
+| c6a24752: `signers` (524431460, 608591187) | A rebuild could not certify 12 acknowledged files until a dead node returned. The first run killed a signer, so it also waited out a leeway, as release 0.1 did twice. The signer now loses its journal instead | partly fixed |
+| e979fef9: `signers` (423636508) | **The same, for 150 s, until the node returned.** No holder gave a certificate, probably because the journal was lost within about a second of the receipts. With two operators up, the batch could not be saved again or sealed either | **open** |
 | c6a24752: `journals` (316338905) | With two journals lost, no takeover finished | [fixed](stranded-lanes.md) |
 | c6a24752: `rolling` (136777761) | Release 0.1's gateways cannot save once the rules change, although the guide said that uploads resume | The guide now says so. **The scenario asks less:** those gateways need only read |
-| c6a24752: `uploads --postgres` (961326706), `eclipses` (206166983). f8dfe317: `hostile` (994320833). d4ff1630: `bulk` (461524222), `tenants` (338980801) | **In each, one unharmed node sealed late, and failed one window** | **The cause was not found.** Starved cores are a known limit, and the likeliest. We guessed that nodes idle for too long before a seal, but the queue caps that wait. Later runs that held do not undo these |
+| c6a24752: `uploads --postgres` (961326706), `eclipses` (206166983). f8dfe317: `hostile` (994320833). d4ff1630: `bulk` (461524222), `tenants` (338980801). e979fef9: `locks` (210021665) | **In each, an unharmed node sealed late, and failed one window.** In the last, two did, while windows were nearly on time | **The cause was not found.** Starved cores are a known limit, and the likeliest. We guessed that nodes idle for too long before a seal, but the queue caps that wait. Later runs that held do not undo these |
 | c6a24752: `gaps` (542146785), `blackout` (929706049), `chills` (856087578), `hostile` (306710530), `production` (337253400). d4ff1630: `folders` (693993771), `locks` (956338960) | Time limits ran out, or proofs were stale, at loads over 750. In the first three a 10 s window took over a minute | no change |
+| e979fef9: `production` (929883651), `forgers` (544365655) | Neither got to its checks. The first had too few pads after five minutes. In the second, the lying verifier did not listen within 60 s | not diagnosed |
 | c6a24752: `forgers` (610017118) | It looked for a log line that went with ordered appends | It reads the gateway's log, and again requires a false batch to forfeit |
 | c6a24752: `wages` (613118987) | One sum was 270 credits short, and the next was whole. We take it that rent was paid between two of its reads | It reads every balance twice |
 | c6a24752: `ahead` (804231546), `folders` (428304045). d4ff1630: `ahead` (1061741387) | The new scenarios were wrong. `audit` rightly fails while the whole network's proofs are stale, and a `get` that fails may leave an extra file | corrected |
