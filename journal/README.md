@@ -17,7 +17,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [receipts without consensus](lanes.md) · [how a verifier votes in lanes](voting-in-lanes.md) ·
 [recovery that never rolls back](no-rollback.md) · [upgrading a live network](upgrading-a-live-network.md) · [offers of copies](offers.md)
 
-**Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
+**Nodes and links.** [Installing and packaging](installing.md) · [the disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
 - [What a byte costs a node](node-cost-of-a-byte.md)
 - [Bytes on lanes](bytes-on-lanes.md)
 [pacing a verifier's replies](pacing-a-verifier.md)

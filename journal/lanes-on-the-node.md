@@ -40,5 +40,6 @@ On a whole core it passed with and without those connections, using 94% and 88% 
 ## What remains
 
 - Of the full `cargo xtask cheat`, `fake-outage` held, with 432 of 432 windows failed and none of the honest nodes' 108, and so did `control`.
-  **The full `short` and `resealing` have no result on lanes.** On four shared cores their 165 or more nodes' proofs came late, and both timed out while filling. All four brief trials pass.
+  On four shared cores, `short` and `resealing` timed out while filling. With 20 cores, on e979fef9, `short` held: its three kinds of cheater failed 1,050 of 1,050, 2,096 of 2,100 and 10,425 of 10,500 windows, and honest nodes none of 1,260.
+  **The full `resealing` has no result on lanes,** since we stopped it after nine minutes on 16 cores. All four brief trials pass.
 - The new tests have not been seen to fail against planted bugs, and none forces an audit to run ahead of the ledger.

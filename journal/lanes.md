@@ -102,6 +102,7 @@ These ran while lanes were being finished, on a machine that was busier still.
 
 1. **The simulation missed two planted bugs, so `cargo xtask plant --sim` will fail.** `NoSecondChance-debt` survived 1,450 seeds, where 3 of 300 once caught it. Five tests in `make_ups` do catch it.
    `HonestNeverFaulted-no-roll-call` survived 500 seeds and the rounds' tests of outages. We guessed that the judge's own check of roll calls masks it, but it survived 400 seeds with that removed too. We did not check whether release 0.1 catches either.
-2. **Lanes waste sectors on starved machines.** One chaos test timed out in `put` while its windows took three times their length. It opened about 250 sectors for 422 writes, mostly after a node did not mask a batch. The cause is not established.
+2. **Lanes waste sectors on starved machines.** One chaos test timed out in `put` while its windows took three times their length. It opened about 250 sectors for 422 writes, mostly after a node did not mask a batch.
+   The planner's test `nodes_that_are_busy_for_a_while_cost_few_new_sectors` shows one cause: 30 s of declined first batches took 936 sectors, against 7. A node whose seals are in danger declines batches but still reports free pads, and the gateway tries an avoided node again at once if it has no other.
 3. The whole-network simulation has had 6,000 of the 10,000 new seeds that were planned, and has no handover. No simulation strands a lane. Chaos has had three new seeds, and its planted bugs have not run on lanes.
 4. Interruptions at each trip, and power cuts around each sync, are only simulated. The new actions have fuzz cases, which have not been run.
