@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use protocol::calls::report::{NodeStatus, Status};
+use protocol::calls::tails::TailsOf;
 use protocol::{Profile, Receipt};
-use rig::{Cable, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+use rig::{Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
 use crate::disks::wait_until_disks_match_the_ledger;
 
@@ -105,6 +106,14 @@ async fn a_region_that_returns_halfway_leaves_no_fourth_replica_and_nobody_paid_
     let bytes = random_bytes(10_000_000);
     let receipt = rig.save("file", &bytes).await;
     rig.gateways()[0].kill().await;
+    // The price of its unused lanes leaves the escrow too, once their rent has run out.
+    for node in rig.nodes() {
+        wait_for("its lanes to be refunded or sealed", async || {
+            let question = TailsOf { node: node.id, known: None };
+            rig.network().ask(&question, PATIENCE).await.is_ok_and(|it| it.segments.is_empty())
+        })
+        .await;
+    }
     rig.wait_for_windows(1).await;
     let before = rig.status().await;
     let mut region = rig.nodes();
