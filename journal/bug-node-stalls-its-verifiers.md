@@ -15,7 +15,7 @@ send any number of other frames, or of TLS tickets, and each takes far longer to
 If no call on the connection had been given up, late replies cannot explain the excess, so its calls fail as bad replies: the challenge is a miss, and is not tried again. Otherwise it is tried again on a new connection, while its clock runs.
 The other lanes have the same allowances with larger reserves, so a node cannot tie up a verifier's inspections or a gateway's reads in this way either.
 
-**Tests.** In `net`: `a_node_that_answers_a_challenge_with_junk_is_cut_off_and_has_replied_badly`, `junk_ends_a_connection_on_any_lane_and_at_either_end` and `a_server_that_sends_many_tickets_is_cut_off`.
+**Tests.** In `net`: `a_node_that_answers_a_challenge_with_junk_is_cut_off_and_has_replied_badly`, `junk_ends_a_connection_on_any_class_and_at_either_end` and `a_server_that_sends_many_tickets_is_cut_off`.
 
 **Cost.** A few uncontended locks for each read and write, which we did not measure. The protocol is unchanged.
 

@@ -9,7 +9,7 @@
 **Fix.** A call's 32 KiB stay charged until its reply has left. A connection is charged 128 KiB, and 1 KiB for each call that it has had in flight at once, against 2 GiB for all strangers together.
 When that is full, the address that holds the most loses connections. The logs of `h2` and `rustls` are off unless `RUST_LOG` asks for `debug` or more, an error quotes at most 200 characters of a peer's, and [a flood of frames](bug-node-stalls-its-verifiers.md) closes its connection.
 
-**Tests.** In `net`: `short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_did` and `connections_that_fill_the_strangers_memory_displace_only_their_own_address`. For the log, `junk_ends_a_connection_on_any_lane_and_at_either_end` shows that the flood ends.
+**Tests.** In `net`: `short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_did` and `connections_that_fill_the_strangers_memory_displace_only_their_own_address`. For the log, `junk_ends_a_connection_on_any_class_and_at_either_end` shows that the flood ends.
 No test reads the log itself.
 
 **Cost.** All 12,288 connections that a server admits fit only while they average about 40 calls in flight at their peaks.

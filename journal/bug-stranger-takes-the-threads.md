@@ -15,6 +15,6 @@
 The meter refuses nothing and closes nothing, because many honest peers may share an address. Its first version had one queue for an address's calls and connections. A test with 60 honest callers then lost connections,
 whose pings waited behind thousands of calls. So a connection's calls now have one place in that queue among them.
 
-**Tests.** In `net`: `an_address_that_keeps_the_servers_thread_busy_holds_up_only_itself`, which also checks that every call of the crowd is served, and `junk_ends_a_connection_on_any_lane_and_at_either_end`.
+**Tests.** In `net`: `an_address_that_keeps_the_servers_thread_busy_holds_up_only_itself`, which also checks that every call of the crowd is served, and `junk_ends_a_connection_on_any_class_and_at_either_end`.
 
 **Cost.** An address that would use more than half of a server's threads by itself is served at as little as half the speed. A party with many addresses can delay other strangers by one step for each address, but not the trusted keys.

@@ -54,6 +54,30 @@ For a paused region, hedging sooner when a probe is overdue took one seed's p99 
 
 At 250 uploads a minute the planner's tests take 3.13 disk bytes a byte for files of 100 kB, and 3.95 for files of 10 kB, each of which has a batch of whole pages to itself. The target is 3.5.
 
+## Against release 0.1
+
+We ran `small day --seconds 30` on b1aef5fb and cde83832 in turn, on that machine. No upload was refused, and no read was wrong.
+Our time limit stopped the release's first two runs. That lost the first one's figures for small files, and the second did not read its real day back. No other run lost a file.
+
+| | b1aef5fb | cde83832 |
+|---|---|---|
+| small files: p50, s | 1.33, 1.29 | 0.25, 0.25, 0.25 |
+| small files: p99, s | 2.72, 3.48 | **0.44, 0.34, 0.41** |
+| small files: p99 read, s | 0.45, 0.35 | 0.11, 0.11, 0.22 |
+| a real day, all sizes: p50, s | 1.63, 1.57, 1.61 | 0.64, **3.59**, 0.52 |
+| a real day: p99, s | 7.7, 6.0, 8.5 | 4.5, **9.9**, 3.1 |
+| a real day: p99 read, s | 3.1, 2.7, 3.4 | **3.9, 9.4**, 0.54 |
+
+We have not looked into the real day. It began while the nodes still lacked much of their stock of pads, so the pacing may have moved that work into it.
+
+One more run of cde83832 gave nine faults 12 s each, and mended each after 6 s. Nothing was refused or lost. It counted one fault against a node, and did not record whether that node had been harmed.
+
+| p99 and the longest, s | killed | paused | cut off | target for the p99 |
+|---|---|---|---|---|
+| a verifier | 0.31, 0.32 | 0.46, 0.48 | 0.39, 0.45 | 0.5 |
+| a node | 0.70, 0.76 | 0.70, 0.91 | 0.27, 0.29, so probably not one in use | 1 |
+| a region | 0.53, 0.70 | 0.60, 1.00 | 0.74, 1.16 | 1 |
+
 ## What remains
 
 - Without loss or faults, the slow receipts all fall about 10, 20 and 30 s into a run. Both BBR's stalls and the change of lanes have that period, and we have not told them apart.
