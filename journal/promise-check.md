@@ -55,7 +55,7 @@ Reading found four more faults, all since fixed, and none shown by a run. `renew
 A node could freeze each lane after one batch, and be paid for the segment without blame. An owner could hold a node's sealing quota with one page.
 
 The tests that lanes changed were read too, apart from two rewritten fixtures. Two tests of false batches could pass with no batch sent, and the planner's bounds on the p99 had gained half a second of slack. Both were tightened. No test requires a masked certificate after a handover, since the sealed one will do.
-Nobody else has reviewed the changes to the scenarios. Of the new ones, only `newcomers`, `signers` and `journals` have been seen to fail on a faulty build.
+A second model read the changes to four scenarios. It found `halt` stricter, `wages` as strict, `rolling` weaker, and `forgers` weaker for the shirker and the hider, which now need only the gateway's suspicion. Of the new ones, only `newcomers`, `signers` and `journals` have been seen to fail on a faulty build.
 
 ## The runs up to 17cb07ec
 
