@@ -250,10 +250,11 @@ impl Client {
             let unwatched = Self { progress: None, ..self.clone() };
             Box::pin(unwatched.send(peer, class, body.clone(), timeout, &used)).await
         };
+        // Both are boxed, or every caller's future would hold them.
         tokio::select! {
             biased;
-            reply = self.send(peer, class, body.clone(), timeout, &used) => reply,
-            Ok(reply) = repeat, if class == TrafficClass::Receipt => Ok(reply),
+            reply = Box::pin(self.send(peer, class, body.clone(), timeout, &used)) => reply,
+            Ok(reply) = Box::pin(repeat), if class == TrafficClass::Receipt => Ok(reply),
         }
     }
 
