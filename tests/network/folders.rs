@@ -340,3 +340,13 @@ async fn put_takes_standard_input() {
     assert_eq!(fs::read_dir(rig.path("scratch")).unwrap().count(), 0);
     rig.cli(["put", "-", "s3://lab/run/"]).await.fails_with("standard input has no name");
 }
+
+#[tokio::test]
+async fn get_leaves_nothing_behind_if_a_folder_has_a_file_s_name() {
+    let rig = three_nodes().start().await;
+    rig.save("run/a", &rig::random_bytes(1000)).await;
+    fs::create_dir_all(rig.path("out/a")).unwrap();
+    let get = rig.cli(["get", "s3://lab/run/", "out"]).await;
+    assert_eq!(rig.path("out").read_dir().unwrap().count(), 1, "a draft was left");
+    get.fails_with("is a folder");
+}

@@ -50,6 +50,11 @@ impl<'a> Draft<'a> {
     /// Each version of a file has a draft of its own. The receipt must have been verified.
     pub(super) fn open(goal: &'a Path, receipt: &Receipt) -> Result<Self> {
         check_replaceable(goal)?;
+        ensure!(
+            !goal.symlink_metadata().is_ok_and(|it| it.is_dir()),
+            "cannot write {}, which is a folder: move it, or fetch to another place",
+            goal.display()
+        );
         let label = &receipt.claim.entry.label;
         let name = blake3::hash(format!("{goal:?} {} {}", label.key, label.version).as_bytes());
         let path = goal.with_file_name(format!("{PREFIX}{:.16}{SUFFIX}", name.to_hex()));
