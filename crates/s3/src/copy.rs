@@ -140,7 +140,7 @@ impl Api {
             started => started?,
         };
         let version = flight.version;
-        early::allow(request, Some(version));
+        early::allow_copy(request, Some(version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);
         self.until_sealed(&name, version).await?;
         Ok(Some(CopyObjectOutput {
@@ -167,7 +167,7 @@ impl Api {
         }
         let stage = || self.store.writes.stage(name, size_bytes, &caller.authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
-        early::allow(request, None);
+        early::allow_copy(request, None);
         let bytes = self.read(caller, source, 0..size_bytes, None).await?;
         let encryptor = key.map(|key| Encryptor::new(key, name));
         let Received { body, etag, checksum, encryption, .. } =
@@ -186,7 +186,7 @@ impl Api {
         algorithm: Algorithm,
         file: &mut File,
     ) -> S3Result {
-        early::allow(request, None);
+        early::allow_copy(request, None);
         let caller = Caller::of(&request.extensions)?;
         let mut bytes = self.read(caller, source, 0..file.size_bytes, None).await?;
         let (mut md5, mut hasher) = (Md5::new(), algorithm.hasher());
@@ -220,7 +220,7 @@ impl Api {
 
         let stage = || self.store.writes.stage_part(&name, place, size_bytes, authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
-        early::allow(&request, None);
+        early::allow_copy(&request, None);
         let bytes = self.read(Caller::of(&request.extensions)?, &source, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use metadata::names::Serial;
 use s3s::dto::StreamingBlob;
 use s3s::{HttpResponse, S3Request, s3_error};
@@ -36,12 +36,12 @@ const VERSION_ID: &str = "x-amz-version-id";
 #[derive(Default, Clone)]
 pub(crate) struct Early(watch::Sender<Option<Leave>>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Leave {
     version: Option<Serial>,
     is_urgent: bool,
-    /// The answer says in a header that the gateway's key encrypts the file.
-    is_sse_s3: bool,
+    /// The headers that say how the file is encrypted.
+    encryption: HeaderMap,
 }
 
 /// Says that a request has passed its checks, and that its body alone can tell the rest.
@@ -49,9 +49,19 @@ pub(crate) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
     give(request, Leave { version, ..Leave::default() });
 }
 
+/// The same for a copy, whose answer confirms the encryption that it asked for.
+pub(crate) fn allow_copy<T>(request: &S3Request<T>, version: Option<Serial>) {
+    let encryption = encryption::confirmation(&request.headers);
+    give(request, Leave { version, is_urgent: false, encryption });
+}
+
 /// The same for a completion, which often has to wait in ordinary use.
 pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial, is_sse_s3: bool) {
-    give(request, Leave { version: Some(version), is_urgent: true, is_sse_s3 });
+    let mut encryption = HeaderMap::new();
+    if is_sse_s3 {
+        encryption.insert(encryption::BY_GATEWAY, HeaderValue::from_static(encryption::AES256));
+    }
+    give(request, Leave { version: Some(version), is_urgent: true, encryption });
 }
 
 fn give<T>(request: &S3Request<T>, leave: Leave) {
@@ -69,7 +79,7 @@ impl Early {
         let overdue = async {
             let silence = sleep(SILENCE);
             _ = self.0.subscribe().wait_for(Option::is_some).await;
-            let leave = || *self.0.borrow();
+            let leave = || self.0.borrow().clone();
             if leave().is_some_and(|it| it.is_urgent) { sleep(SHORT_SILENCE) } else { silence }
                 .await;
             leave().unwrap_or_default()
@@ -99,9 +109,7 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResp
     if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
         headers.insert(VERSION_ID, version);
     }
-    if leave.is_sse_s3 {
-        headers.insert(encryption::BY_GATEWAY, HeaderValue::from_static(encryption::AES256));
-    }
+    headers.extend(leave.encryption);
     response
 }
 
@@ -158,9 +166,7 @@ mod tests {
         assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
     }
 
-    /// A completion takes the first version for its own, and after so long finds the second saved.
-    /// Returns the version in the early status, and whether the body came to a proper end.
-    async fn corrected_after(wait: Duration, [first, saved]: [Serial; 2]) -> (HeaderValue, bool) {
+    fn request() -> (Early, S3Request<()>) {
         let early = Early::default();
         let mut request = S3Request {
             input: (),
@@ -174,6 +180,30 @@ mod tests {
             trailing_headers: None,
         };
         request.extensions.insert(early.clone());
+        (early, request)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_copy_s_early_status_says_how_it_is_encrypted() {
+        let md5 = "x-amz-server-side-encryption-customer-key-md5";
+        for (has_key, name, value) in
+            [(false, encryption::BY_GATEWAY, "AES256"), (true, md5, "ours")]
+        {
+            let (early, mut request) = request();
+            if has_key {
+                request.headers.insert(md5, HeaderValue::from_static(value));
+            }
+            allow_copy(&request, None);
+            let answer = early.answer(Box::pin(std::future::pending())).await;
+            assert_eq!(answer.headers()[name], value);
+            assert_ne!(answer.headers().contains_key(encryption::BY_GATEWAY), has_key);
+        }
+    }
+
+    /// A completion takes the first version for its own, and after so long finds the second saved.
+    /// Returns the version in the early status, and whether the body came to a proper end.
+    async fn corrected_after(wait: Duration, [first, saved]: [Serial; 2]) -> (HeaderValue, bool) {
+        let (early, request) = request();
         let completion = async move {
             allow_soon(&request, first, true);
             sleep(wait).await;
