@@ -17,6 +17,8 @@ The smaller choices:
 
 Reading the code turned up two traps. A copy that asks for a new checksum used to store the plaintext's MD5 as its ETag, so such a copy is now encrypted afresh. And two receipts counted as the same if their ciphertext was, so a gateway could have swapped the salts unnoticed.
 
+`put` refuses a name whose file has SSE-C, since a keyless copy cannot be erased. That check first sat inside the one for skipping a file, where any doubt meant "send it again". So it was passed over if the receipt could not be had, a write was in flight, or the catalogue was incomplete. A test showed the first. Now every listed name's receipt is looked at, and only a 404 lets the upload go without one.
+
 Not built: `lanternvault put` with a key, and wiping keys from the gateway's memory, where the HTTP library's buffers hold them too.
 
 ## Measurements

@@ -9,6 +9,7 @@ use rig::{BUCKET, Setup, random_bytes};
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 use crate::endings::lose_the_catalogue;
+use crate::interceptor::{Verdict, intercepted};
 use crate::s3::boto;
 use crate::secrets::{files, spellings};
 
@@ -79,5 +80,26 @@ async fn nothing_but_the_lab_s_key_opens_a_file_and_that_needs_no_gateway() {
         let text = fs::read(&file).unwrap();
         let has = |spelling: &Vec<u8>| memchr::memmem::find(&text, spelling).is_some();
         assert_eq!(secrets.iter().position(|it| it.iter().any(has)), None, "{}", file.display());
+    }
+}
+
+#[tokio::test]
+async fn put_adds_no_keyless_copy_when_it_cannot_get_the_receipt_or_trust_the_listing() {
+    let (rig, url) = (three_nodes().start().await, "s3://lab/file");
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    fs::write(rig.path("key"), random_bytes(32)).unwrap();
+    fs::write(rig.path("file"), random_bytes(1000)).unwrap();
+    rig.aws(["s3", "cp", "file", url, "--sse-c=AES256", "--sse-c-key=fileb://key"]).await.ok();
+    let version =
+        async || rig.s3().receipt(BUCKET, "file").await.unwrap().claim.entry.label.version;
+    let encrypted = version().await;
+    for (request, verdict, why) in [
+        ("receipt", Verdict::Answer(500, "InternalError"), "cannot tell if"),
+        ("list-type", Verdict::MarkIncomplete, "is saved with SSE-C"),
+    ] {
+        let judge = |line: &str| if line.contains(request) { verdict } else { Verdict::Carry };
+        let put = intercepted(&rig, &["put", "file", url], judge).await;
+        assert_eq!(version().await, encrypted, "a keyless copy was added");
+        put.fails_with(why);
     }
 }

@@ -185,14 +185,13 @@ impl S3 {
         Ok(self.receipt_in_form(bucket, key, "").await?.0)
     }
 
-    /// The same, or `None` if a write is in flight that may replace or delete the file.
-    pub async fn settled_receipt(
+    /// The same, and whether a write is in flight that may replace or delete the file.
+    pub async fn current_receipt(
         &self,
         bucket: &str,
         key: &str,
-    ) -> Result<Option<Receipt>, S3Error> {
-        let (receipt, is_being_written) = self.receipt_in_form(bucket, key, "").await?;
-        Ok((!is_being_written).then_some(receipt))
+    ) -> Result<(Receipt, bool), S3Error> {
+        self.receipt_in_form(bucket, key, "").await
     }
 
     /// The same once the file is sealed, which this hastens. A refusal means to ask again.

@@ -8,7 +8,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use client::Checker;
-use client::s3::S3;
+use client::s3::{S3, S3Error};
 use daemon::FileError;
 use glob::{MatchOptions, Pattern, PatternError};
 use metadata::encryption::encrypted_parts;
@@ -78,6 +78,8 @@ pub(super) struct Local {
     pub(super) size_bytes: u64,
     /// Whether its name has a file.
     is_listed: bool,
+    /// An incomplete or read-only catalogue may lack a newer version, so then no file is skipped.
+    may_skip: bool,
 }
 
 impl Selection {
@@ -98,9 +100,9 @@ impl Selection {
             listed => listed?,
         };
         let keys: HashSet<_> = listed.into_iter().map(|it| it.key).collect();
-        // Such a catalogue may lack a newer version, so then every file is sent again.
-        for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {
+        for file in files {
             file.is_listed = keys.contains(&file.place.key);
+            file.may_skip = !s3.saw_incomplete() && !s3.saw_read_only();
         }
         Ok(walked)
     }
@@ -131,7 +133,7 @@ impl Selection {
         let (copy, size_bytes) =
             copied.await.context("cannot copy standard input: set TMPDIR to a folder with room")?;
         let (path, place) = (copy.to_path_buf(), self.to.clone());
-        let files = vec![Local { path, place, size_bytes, is_listed: false }];
+        let files = vec![Local { path, place, size_bytes, is_listed: false, may_skip: false }];
         Ok(Walked { files, failures: Vec::new(), _input: Some(copy) })
     }
 
@@ -236,7 +238,13 @@ impl Selection {
             return Ok(None);
         }
         let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
-        Ok(Some(Local { path: entry.into_path(), place, size_bytes, is_listed: false }))
+        Ok(Some(Local {
+            path: entry.into_path(),
+            place,
+            size_bytes,
+            is_listed: false,
+            may_skip: false,
+        }))
     }
 
     fn place_of(&self, file: &Path) -> Result<Place> {
@@ -333,7 +341,7 @@ fn warn_if_not_kept(entry: &DirEntry, note: impl Fn(Arguments)) {
 impl Local {
     /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name,
     /// in a version that is no step back from the lab's `own`. Neither a size nor a date is believed.
-    /// It fails if that name's file is under a key of the lab's, which an upload would leave off.
+    /// It fails if that name's file may be under a key of the lab's, which an upload would leave off.
     pub(super) async fn kept_already(
         &self,
         s3: &S3,
@@ -344,7 +352,14 @@ impl Local {
         if !self.is_listed {
             return Ok(None);
         }
-        let Ok(Some(shown)) = self.place.settled_receipt(s3).await else { return Ok(None) };
+        let (shown, is_being_written) = match self.place.current_receipt(s3).await {
+            Err(error) if error.downcast_ref().is_some_and(S3Error::is_not_found) => {
+                return Ok(None);
+            }
+            found => found.with_context(|| {
+                format!("cannot tell if {} is saved with SSE-C, so it is not replaced", self.place)
+            })?,
+        };
         ensure!(
             encrypted_parts(&shown.claim.entry.label).is_empty(),
             "{} is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \
@@ -352,7 +367,8 @@ impl Local {
             self.place
         );
         let has_same_size = shown.claim.entry.size_bytes() == self.size_bytes;
-        let Some(upkeep) = upkeep.filter(|_| has_same_size) else { return Ok(None) };
+        let may_skip = self.may_skip && has_same_size && !is_being_written;
+        let Some(upkeep) = upkeep.filter(|_| may_skip) else { return Ok(None) };
         let saved = check_file(shown, checker, &self.path).await.ok();
         let saved = saved.filter(|it| own.is_none_or(|own| !own.outdates(it)));
         let Some(receipt) = saved else { return Ok(None) };

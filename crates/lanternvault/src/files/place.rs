@@ -110,10 +110,11 @@ impl Place {
         self.own(despite_outages(async || s3.receipt(&self.bucket, &self.key).await).await?)
     }
 
-    /// The same, or `None` if a write to this name is in flight, such as one that was interrupted.
-    pub(super) async fn settled_receipt(&self, s3: &S3) -> Result<Option<Receipt>> {
-        let ask = async || s3.settled_receipt(&self.bucket, &self.key).await;
-        despite_outages(ask).await?.map(|receipt| self.own(receipt)).transpose()
+    /// The same, and whether a write to this name is in flight, such as one that was interrupted.
+    pub(super) async fn current_receipt(&self, s3: &S3) -> Result<(Receipt, bool)> {
+        let ask = async || s3.current_receipt(&self.bucket, &self.key).await;
+        let (receipt, is_being_written) = despite_outages(ask).await?;
+        Ok((self.own(receipt)?, is_being_written))
     }
 
     fn own(&self, receipt: Receipt) -> Result<Receipt> {

@@ -350,9 +350,9 @@ impl Putting {
 
     /// The receipt that a file's name has now, which must be for the sealed bytes.
     async fn check_name(&self, file: &Local, sealed: &Sealed) -> Result<Receipt> {
-        let shown = file.place.settled_receipt(&self.s3).await.context(REPLACED)?;
-        let shown = shown.context(REPLACED)?;
-        ensure!(fingerprint(&shown)? == sealed.fingerprint, REPLACED);
+        let (shown, is_being_written) =
+            file.place.current_receipt(&self.s3).await.context(REPLACED)?;
+        ensure!(!is_being_written && fingerprint(&shown)? == sealed.fingerprint, REPLACED);
         Ok(shown)
     }
 
