@@ -30,6 +30,9 @@ That was not enough in three cases.
 - **A rebuild took paid time as proof that a file was not deleted,** since hidden files were never renewed. A locked one is, so after its tombstone had ended it would have been listed again. Each renewal now says whether the version was listed, and only those that were count as proof.
 - **The entries that paid for a lock end too,** so a rebuild would take an old lock for unpaid. One whose window has passed is settled without a charge.
 
+**A removal can end too.** If no gateway saved it again, and someone renewed the entry that set the lock, a rebuild showed the lock as if it had never been removed. That lost nothing, but it was a wrong answer, as `nor_a_legal_hold_whose_removal_has_ended` showed.
+Dropping every such lock could let a held file end, and repeating removals in renewals would not help, since no gateway runs. So these locks are [doubted as tags are](bug-tombstone-ended-unseen.md), but stay in force. A compliance lock cannot be removed, and is not doubted.
+
 **What failed.** Entries can be recorded in any order, and a test of all 120 orders of one history passed. But its file came with a lock. A file that was recorded first and locked later, the commonest case, was never tied to its lock, and set nothing aside. The boto3 test of the price caught that.
 
 ## Measurements

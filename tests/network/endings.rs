@@ -328,15 +328,40 @@ async fn nor_tags_whose_replacement_has_ended() {
     ]
     .map(|tags| file("put-object-tagging", tags));
     let rig = rebuild_after_outliving(&[&raw], &reduced).await;
-    let list = ["s3api", "list-object-versions", "--bucket", BUCKET, "--output=text"];
-    let id = rig.aws(list.iter().chain(&["--query=Versions[0].VersionId"])).await.ok();
-    let version = format!("--version-id={}", id.trim());
+    let version = only_version(&rig).await;
     let shown = rig.aws(file("get-object-tagging", &version)).await;
     assert!(!shown.stdout.contains("raw"), "old tags are back");
     shown.fails_with("cannot be sure of this file's tags");
 
     rig.aws(raw.iter().chain([&&*version])).await.ok();
     assert!(rig.aws(file("get-object-tagging", &version)).await.ok().contains("raw"));
+}
+
+#[tokio::test]
+async fn nor_a_legal_hold_whose_removal_has_ended() {
+    let enabled = "--object-lock-configuration=ObjectLockEnabled=Enabled";
+    let enable = ["s3api", "put-object-lock-configuration", "--bucket", BUCKET, enabled];
+    let file = |call, last| ["s3api", call, "--bucket", BUCKET, "--key=file", last];
+    let [on, off] = ["--legal-hold=Status=ON", "--legal-hold=Status=OFF"]
+        .map(|hold| file("put-object-legal-hold", hold));
+    let rig = rebuild_after_outliving(&[&enable, &on], &off).await;
+    let version = only_version(&rig).await;
+    let shown = rig.aws(file("get-object-legal-hold", &version)).await;
+    assert!(!shown.stdout.contains("ON"), "a removed hold is back");
+    shown.fails_with("cannot be sure of the lock");
+    assert!(!rig.aws(file("head-object", &version)).await.ok().contains("LegalHold"));
+    assert_refused(rig.s3().locked_versions(BUCKET, "").await, (503, "ServiceUnavailable"));
+
+    rig.aws(on.iter().chain([&&*version])).await.ok();
+    assert!(rig.aws(file("get-object-legal-hold", &version)).await.ok().contains("ON"));
+    assert!(rig.s3().locked_versions(BUCKET, "").await.unwrap()[0].legal_hold);
+}
+
+/// The AWS CLI's option that names the bucket's one version.
+async fn only_version(rig: &Rig) -> String {
+    let list = ["s3api", "list-object-versions", "--bucket", BUCKET, "--output=text"];
+    let id = rig.aws(list.iter().chain(&["--query=Versions[0].VersionId"])).await.ok();
+    format!("--version-id={}", id.trim())
 }
 
 /// Saves a version a second time under the gateway's key, behind its catalogue's back.

@@ -6,13 +6,15 @@
 //! are kept without a charge, since its paid time must go on marking it.
 //! Its row in `dues` is then in no bucket, and lapsed. Any new version of its key removes that row.
 //!
-//! Buckets, settings and tags have no paid time. So if no gateway is known to have refreshed the
+//! Buckets, settings, tags and locks have no paid time. So if no gateway is known to have refreshed the
 //! changes to them, all from before the rebuild are doubted, by their serials. An entry that is saved
 //! again keeps its serial, so only a tenant's new write lifts the doubt.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::SystemTime;
 
+use metadata::lock::Lock;
 use metadata::names::Serial;
 use metadata::settings::Settings;
 use protocol::Window;
@@ -30,7 +32,7 @@ impl Catalogue {
         self.db.write(serials::next_above_unknown).await
     }
 
-    /// Doubts for good the buckets, settings and tags from before this serial.
+    /// Doubts for good the buckets, settings, tags and locks from before this serial.
     pub async fn doubt_entries_below(&self, serial: Serial) -> Result<()> {
         let cache = self.doubted_below.clone();
         let write = move |db: Db| {
@@ -50,6 +52,11 @@ impl Catalogue {
     pub fn doubts_tags(&self, version: &Version) -> bool {
         version.tagged_by < self.doubted_below.get()
             && version.file().is_some_and(|file| !file.tags.is_empty())
+    }
+
+    /// Likewise for a lock that no key could have removed. A doubted lock stays in force.
+    pub fn doubts_lock(&self, set_by: Serial, lock: &Lock) -> bool {
+        set_by < self.doubted_below.get() && lock.is_removable(SystemTime::now().into())
     }
 
     /// Those of a tenant's buckets, or just the one that is named, that may have been deleted. One

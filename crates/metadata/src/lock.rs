@@ -56,6 +56,14 @@ impl Lock {
         self.retention.filter(|old| old.until > now && !is_kept(old))
     }
 
+    /// Whether it is in force, and an access key could end or shorten it.
+    pub fn is_removable(&self, now: UnixTime) -> bool {
+        self.legal_hold
+            || self
+                .retention
+                .is_some_and(|it| it.mode == RetentionMode::Governance && it.until > now)
+    }
+
     /// Only what its client asked for, which is equal for a write and its retry.
     pub fn as_requested(self) -> Self {
         let retention = self.retention.filter(|_| !self.is_default);

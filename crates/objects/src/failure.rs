@@ -100,6 +100,12 @@ pub enum Failure {
          it rebuilt its catalogue. Set or delete them, or have a copy replace them"
     )]
     TagsInDoubt,
+    #[error(
+        "the gateway cannot be sure of the lock on version {version} of {key:?}, because its removal \
+         may have ended before the gateway rebuilt its catalogue. The lock stays in force. Set or \
+         remove its legal hold and its retention again"
+    )]
+    LockInDoubt { key: String, version: Serial },
     /// The message is for the tenant.
     #[error("{0}")]
     Network(String),

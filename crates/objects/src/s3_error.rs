@@ -37,6 +37,7 @@ impl From<Failure> for S3Error {
             | Failure::BucketInDoubt(_)
             | Failure::SettingsInDoubt
             | Failure::TagsInDoubt
+            | Failure::LockInDoubt { .. }
             | Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
             Failure::Gateway(problem) => {
                 tracing::error!(problem, "refused a request");

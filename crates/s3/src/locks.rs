@@ -43,7 +43,7 @@ impl Api {
     /// A version's lock, for the calls that need a bucket with Object Lock.
     pub(crate) async fn lock_to_show(&self, name: &Name, version: Option<&str>) -> S3Result<Lock> {
         let found = self.find(name, version).await?;
-        let lock = self.lock_of(&found).await?.ok_or(Failure::Incomplete)?;
+        let lock = self.lock_of(&found).await?;
         if lock == Lock::default() {
             self.check_lockable(&name.bucket).await?;
         }
@@ -53,26 +53,29 @@ impl Api {
     /// The headers with which a read shows a version's lock. Strangers are not told.
     pub(crate) async fn lock_headers(&self, caller: &Caller, found: &Found) -> S3Result<HeaderMap> {
         let mut shown = HeaderMap::new();
-        if !caller.is_anonymous()
-            && let Some(Lock { retention, legal_hold, .. }) = self.lock_of(found).await?
-        {
-            let mode = retention.map(|it| it.mode.name().to_owned());
-            let until = retention.map(|it| text_of(&timestamp(it.until)));
-            let values = [mode, until, legal_hold.then(|| "ON".to_owned())];
-            for (name, value) in FILE_HEADERS.into_iter().zip(values) {
-                if let Some(Ok(value)) = value.map(TryInto::try_into) {
-                    shown.insert(name, value);
-                }
+        if caller.is_anonymous() {
+            return Ok(shown);
+        }
+        let Lock { retention, legal_hold, .. } = match self.lock_of(found).await {
+            Err(Failure::Incomplete | Failure::LockInDoubt { .. }) => return Ok(shown),
+            lock => lock?,
+        };
+        let mode = retention.map(|it| it.mode.name().to_owned());
+        let until = retention.map(|it| text_of(&timestamp(it.until)));
+        let values = [mode, until, legal_hold.then(|| "ON".to_owned())];
+        for (name, value) in FILE_HEADERS.into_iter().zip(values) {
+            if let Some(Ok(value)) = value.map(TryInto::try_into) {
+                shown.insert(name, value);
             }
         }
         Ok(shown)
     }
 
-    /// `None` if a sector that has not been read may have changed it.
-    async fn lock_of(&self, found: &Found) -> S3Result<Option<Lock>> {
+    /// Fails if an entry that is unread, or has ended, may have changed it.
+    async fn lock_of(&self, found: &Found) -> Result<Lock, Failure> {
         match found.check_tags() {
-            Err(Failure::Incomplete) => Ok(None),
-            _ => Ok(Some(self.store.reads.lock(found.version).await?)),
+            Err(Failure::Incomplete) => Err(Failure::Incomplete),
+            _ => self.store.reads.lock(found.version).await,
         }
     }
 

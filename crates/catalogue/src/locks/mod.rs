@@ -45,6 +45,17 @@ impl Catalogue {
         self.db.read(move |db| Ok(newest(db, file)?.1)).await
     }
 
+    /// The first of these versions whose lock is [doubted](Self::doubts_lock).
+    pub async fn first_lock_in_doubt(&self, files: Vec<Serial>) -> Result<Option<Serial>> {
+        if self.doubted_below.get() == Serial::default() {
+            return Ok(None);
+        }
+        let read = move |db: Db| files.iter().map(|&file| Ok((file, newest(db, file)?))).collect();
+        let locks: Vec<_> = self.db.read(read).await?;
+        let doubted = locks.into_iter().find(|(_, (set_by, lock))| self.doubts_lock(*set_by, lock));
+        Ok(doubted.map(|(file, _)| file))
+    }
+
     /// A version's lock and paid time, and the entry that set that lock.
     pub async fn lock_record(&self, version: &Version) -> Result<(Serial, LockRecord)> {
         let (file, ends, name) = (version.id, version.ends, Name::of(&version.claim.entry.label));

@@ -69,7 +69,22 @@ impl Reads {
     }
 
     pub async fn lock(&self, file: Serial) -> Result<Lock, Failure> {
+        self.check_locks(vec![file]).await?;
         Ok(self.catalogue.lock(file).await?)
+    }
+
+    /// Fails if the removal of one of these versions' locks may have ended before a rebuild.
+    async fn check_locks(&self, files: Vec<Serial>) -> Result<(), Failure> {
+        match self.catalogue.first_lock_in_doubt(files).await? {
+            Some(version) if !self.allows_stale() => {
+                Err(Failure::LockInDoubt { key: self.key_of(version).await?, version })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) async fn key_of(&self, version: Serial) -> Result<String, Failure> {
+        Ok(self.claim(version).await?.map(|claim| claim.entry.label.key).unwrap_or_default())
     }
 
     pub async fn list_locks(
@@ -77,7 +92,10 @@ impl Reads {
         prefix: Name,
         after: (String, Serial),
     ) -> Result<LockPage, Failure> {
-        Ok(self.catalogue.list_locks(prefix, after).await?)
+        let page = self.catalogue.list_locks(prefix, after).await?;
+        let files = page.versions.iter().map(|it| Serial(it.version.cast_signed()));
+        self.check_locks(files.collect()).await?;
+        Ok(page)
     }
 
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {

@@ -100,9 +100,7 @@ impl Reads {
     async fn check_undoubted(&self, versions: Vec<Serial>) -> Result<(), Failure> {
         match self.catalogue.first_in_doubt(versions).await? {
             Some(version) if !self.allows_stale() => {
-                let claim = self.catalogue.claim(version).await?;
-                let key = claim.map(|claim| claim.entry.label.key).unwrap_or_default();
-                Err(Failure::MayBeHidden { key, version })
+                Err(Failure::MayBeHidden { key: self.key_of(version).await?, version })
             }
             _ => Ok(()),
         }

@@ -59,7 +59,7 @@ impl Retention {
             return Err(Failure::Incomplete);
         }
         let mut lock = match change(old.lock) {
-            Ok(lock) if lock != old.lock => lock,
+            Ok(lock) if lock != old.lock || self.catalogue.doubts_lock(replaces, &lock) => lock,
             unchanged => return Ok(unchanged.map(drop)),
         };
         if lock.retention != old.lock.retention {
