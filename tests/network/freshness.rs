@@ -2,11 +2,13 @@
 
 use std::fs;
 
+use cheat::Lie;
 use rig::{BUCKET, Process, Ran, Rig, Setup, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
+use crate::lying_gateway::through;
 
 const PUT: [&str; 3] = ["put", "file", "s3://lab/"];
 const STATUS: [&str; 2] = ["status", "--json"];
@@ -152,8 +154,8 @@ async fn a_ledger_restarted_on_an_old_state_does_not_vouch_for_a_later_file() {
     assert_report_fails(&rig, "restarted on");
 }
 
-#[tokio::test]
-async fn put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved() {
+/// A network in which all three holders of `file` fail their challenges, and that file's receipt.
+async fn unproved() -> (Rig, protocol::Receipt) {
     let profile = protocol::Profile { repair_after: 16, ..rig::small_profile() };
     let rig = audited(Setup { profile, ..Setup::default() }).await;
     let first = rig.s3().receipt(BUCKET, "file").await.unwrap();
@@ -162,9 +164,23 @@ async fn put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved() {
         !rig.cli(AUDIT).await.succeeded && report(&rig)["files"][0]["condition"] == "unproven"
     })
     .await;
+    (rig, first)
+}
 
+#[tokio::test]
+async fn put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved() {
+    let (rig, first) = unproved().await;
     let line: Value = rig.cli([&PUT[..], &["--json"]].concat()).await.json();
     assert_eq!(line["skipped"], false);
+    let second = rig.s3().receipt(BUCKET, "file").await.unwrap();
+    assert!(first.claim.certificates().is_disjoint(&second.claim.certificates()));
+}
+
+#[tokio::test]
+async fn put_sends_a_file_again_if_its_receipt_names_only_replicas_that_fail() {
+    let (rig, first) = unproved().await;
+    through(&rig, Lie::DropsUploads, &PUT).await.fails_with("do not count it as saved");
+    through(&rig, Lie::DropsOneUpload, &PUT).await.ok();
     let second = rig.s3().receipt(BUCKET, "file").await.unwrap();
     assert!(first.claim.certificates().is_disjoint(&second.claim.certificates()));
 }

@@ -25,7 +25,7 @@ async fn with_files() -> Rig {
     rig
 }
 
-async fn through(rig: &Rig, lie: Lie, args: &[&str]) -> Ran {
+pub(crate) async fn through(rig: &Rig, lie: Lie, args: &[&str]) -> Ran {
     let liar = Liar::start(rig, lie).await;
     Ran::of(rig.command(binary()).env("AWS_ENDPOINT_URL", liar.endpoint()).args(args)).await
 }

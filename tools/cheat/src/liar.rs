@@ -25,7 +25,9 @@ pub enum Lie {
     Nothing,
     /// Says that an upload is saved, and keeps the version before.
     DropsUploads,
-    /// Does the same, and shows the first receipt that it was ever asked for.
+    /// Does that once, and is honest afterwards.
+    DropsOneUpload,
+    /// Drops every upload, and shows the first receipt that it was ever asked for.
     ReplaysReceipt,
     /// Really saves an upload, with one bit changed.
     AltersUploads,
@@ -57,6 +59,7 @@ struct Front {
     /// What it shows for every file once it has been asked to copy one.
     substitute: Option<Receipt>,
     has_copied: AtomicBool,
+    has_dropped: AtomicBool,
 }
 
 impl Liar {
@@ -80,6 +83,7 @@ impl Liar {
             first_receipt: OnceCell::new(),
             substitute,
             has_copied: AtomicBool::new(false),
+            has_dropped: AtomicBool::new(false),
         });
         let mut serving = JoinSet::new();
         serving.spawn(async move {
@@ -129,7 +133,12 @@ impl Front {
 
     async fn put(&self, key: &str, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
         bytes[0] ^= u8::from(self.lie == Lie::AltersUploads);
-        if !matches!(self.lie, Lie::DropsUploads | Lie::ReplaysReceipt) {
+        let drops = match self.lie {
+            Lie::DropsUploads | Lie::ReplaysReceipt => true,
+            Lie::DropsOneUpload => !self.has_dropped.swap(true, Ordering::Relaxed),
+            _ => false,
+        };
+        if !drops {
             self.s3.put(BUCKET, key, bytes.into()).await?;
         }
         Ok(Vec::new())

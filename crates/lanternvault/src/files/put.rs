@@ -20,7 +20,7 @@ use super::contents::{Likeness, fingerprint, likeness};
 use super::drawer::OwnDrawer;
 use super::kept::Own;
 use super::local::{Local, Selection, Walked};
-use super::progress::fail_if_any;
+use super::progress::{Share, fail_if_any};
 use super::quote::Plan;
 use super::receipt::check_file;
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
@@ -175,8 +175,16 @@ async fn may_run_out(s3: &S3, files: &[Local]) -> bool {
 
 impl Putting {
     async fn save(&self, file: &Local) -> Result<()> {
+        let share = self.transfer.progress.share(file.size_bytes);
+        let save = async || self.save_once(file, &share).await;
+        match &self.upkeep {
+            Some(upkeep) => upkeep.despite_failing_nodes(save).await,
+            None => save().await,
+        }
+    }
+
+    async fn save_once(&self, file: &Local, share: &Share<'_>) -> Result<()> {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
-        let share = transfer.progress.share(*size_bytes);
         let turn = Cell::new(Some(self.uploads.acquire().await?));
         let stamp = Stamp::of(path)?;
         let checking = self.checks.take(*size_bytes).await;

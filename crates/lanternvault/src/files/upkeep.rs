@@ -19,6 +19,15 @@ const SLACK_TERM_PARTS: u32 = 100;
 /// How often a file that waits for its seal is looked at.
 const WATCH_SLOTS: u32 = 8;
 const ASKS_AT_ONCE: usize = 16;
+/// The lab pays for each time that a file is sent again, so there are few.
+const MAX_RESENDS: usize = 2;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the gateway gave a receipt for replicas that are not being proved, so do not count it as \
+     saved{0}"
+)]
+struct Unproved(String);
 
 pub(super) struct Upkeep {
     network: Network,
@@ -97,13 +106,27 @@ impl Upkeep {
         let footprint = Footprint::of(receipt);
         if !self.has_a_copy_of(&footprint).await? {
             let problem = self.health.check_file(&footprint).await.ok().and_then(|it| it.problem());
-            bail!(
-                "the gateway gave a receipt for replicas that are not being proved, so do not \
-                 count it as saved{}",
-                problem.map(|problem| format!(": {problem}")).unwrap_or_default()
-            );
+            bail!(Unproved(problem.map(|problem| format!(": {problem}")).unwrap_or_default()));
         }
         Ok(())
+    }
+
+    /// Saves again if [`Self::check_new`] finds that all the new replicas fail. A gateway opens its
+    /// sectors in advance, so it may use one whose nodes have just begun to fail. The ledger then
+    /// closes that sector, and the next upload goes elsewhere.
+    pub(super) async fn despite_failing_nodes(
+        &self,
+        save: impl AsyncFn() -> Result<()>,
+    ) -> Result<()> {
+        let mut resends = 0..MAX_RESENDS;
+        loop {
+            match save().await {
+                Err(error) if error.is::<Unproved>() && resends.next().is_some() => {
+                    sleep(self.network.genesis().profile.slot()).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Whether a whole copy of a file that was just paid for passed its latest challenge, on a node
