@@ -18,6 +18,7 @@ const MOST_VOID_SHARE: f64 = 0.001;
 const MOST_CORES: f64 = 4.0;
 const MOST_GIB: f64 = 10.0;
 const LONGEST_P99_RECEIPT_S: f64 = 1.5;
+const LONGEST_P99_APPEND_S: f64 = 0.5;
 /// Of the appends that were planned. A payer skips those that fall due while it waits for one.
 const LEAST_SAVED_SHARE: f64 = 0.99;
 const LONGEST_RESTART_S: f64 = 60.0;
@@ -86,8 +87,8 @@ impl Findings<'_> {
             ("rejoin", all(|it| it.rejoin_s.is_none_or(|s| s <= LONGEST_REJOIN_S))),
             ("receipts", receipts.p99_s <= LONGEST_P99_RECEIPT_S),
             ("receipts at the close", is_unstalled(receipts, at_close)),
-            ("appends", appends.p99_s <= LONGEST_P99_RECEIPT_S),
-            ("appends at the close", is_unstalled(appends, appends_at_close)),
+            ("appends", appends.p99_s <= LONGEST_P99_APPEND_S),
+            ("appends at the close", appends_at_close.p99_s <= LONGEST_P99_APPEND_S),
             ("appends a second", self.appends_per_s() >= LEAST_SAVED_SHARE * plan.appends),
             ("no failed read", reads.refused + reads.failed == 0),
         ]);

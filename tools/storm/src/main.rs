@@ -35,7 +35,7 @@ use tokio::time::sleep;
 use plan::{Part, Plan};
 
 /// Runs one window of proofs, with uploads, cheaters and harm to the verifiers, and prints one JSON
-/// object. At full size, one machine needs about 32 cores, 48 GiB and 150 GB of disk.
+/// object. At full size, one machine needs about 32 cores, 96 GiB and 250 GB of disk.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask storm", args_override_self = true)]
 struct Options {

@@ -31,6 +31,9 @@ pub(crate) struct Plan {
     /// Replicas on each.
     #[arg(long, default_value_t = 20_000)]
     pub(crate) replicas: u32,
+    /// Segments in each replica, up to the profile's limit. The defaults make 4 TB a node.
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
+    segments: u32,
     /// Accounts that own them.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) accounts: u32,
@@ -40,7 +43,13 @@ pub(crate) struct Plan {
     /// Appends a second to the honest synthetic nodes' tails. With 0, they have none.
     #[arg(long, default_value_t = 83.0)]
     pub(crate) appends: f64,
-    /// The size of each, in pages of 4 KiB.
+    /// Raise the appends evenly from none to that rate over so many seconds, to see where they queue.
+    #[arg(long, default_value_t = 0)]
+    pub(crate) ramp_s: u64,
+    /// Synthetic gateways that send them, each with its own key and connections.
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) gateways: u32,
+    /// The size of each append, in pages of 4 KiB.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) batch_pages: u32,
     /// The rounds of the synthetic nodes' seals. With `production`'s, 3,000 nodes need 25 more cores.
@@ -57,6 +66,9 @@ pub(crate) struct Plan {
     /// For how long all verifiers are starved of CPU, once the window has closed.
     #[arg(long, default_value_t = 160)]
     pub(crate) starve_s: u64,
+    /// Let no verifier lose its disk. To rejoin, it needs room for three copies of the ledger.
+    #[arg(long)]
+    pub(crate) no_disk_loss: bool,
     /// Only measure what so many slots cost, with no uploads, harm or verdicts.
     #[arg(long, value_name = "SLOTS")]
     pub(crate) sample: Option<u32>,
@@ -137,6 +149,11 @@ impl Plan {
     pub(crate) fn profile(&self) -> Profile {
         let named = Profile::named(&self.profile).unwrap_or_else(rig::small_profile);
         Profile { window_slots: self.slots.unwrap_or(named.window_slots), ..named }
+    }
+
+    /// The length of each closed sector.
+    pub(crate) fn segments(&self) -> u32 {
+        self.segments.min(self.profile().sector_segments)
     }
 
     /// The synthetic nodes' seal. Real nodes use the profile's.

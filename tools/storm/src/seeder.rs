@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use anyhow::Result;
+use ledger::synthetic::list_data_roots;
 use rig::Role;
 use verifier::state::Store;
 
 use crate::member::Member;
 use crate::plan::{Plan, Port, key_of};
 use crate::state;
+use crate::swarm::Specimen;
 
 /// Takes part in the ceremony, and leaves the ledger where the verifier looks for its checkpoint.
 pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
@@ -33,7 +35,11 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let genesis = plan.genesis(anchor.sharing().public().into());
     let network_file = verifier.network_file(&genesis)?;
     verifier.write_config(&verifier::Config { network_file, ..config });
-    let ledger = state::build(plan, genesis)?;
-    Store::open(&verifier.data_dir)?.save(ledger, codec::encode(&anchor).into(), None)?;
+    // Two writes need less disk than one, since each passes whole through the store's log.
+    let mut store = Store::open(&verifier.data_dir)?;
+    let bare = store.save(state::build(plan, genesis)?, codec::encode(&anchor).into(), None)?;
+    let mut ledger = bare.ledger.clone();
+    list_data_roots(&mut ledger, &Specimen::new(plan)?.roots.data);
+    store.save(ledger, bare.anchor.clone(), Some(&bare))?;
     Ok(())
 }

@@ -32,8 +32,8 @@ fn sectors_per_row(plan: &Plan) -> u64 {
 
 /// Sectors end evenly over the term, so the first window's close frees as many as any would.
 pub(crate) fn build(plan: &Plan, genesis: Genesis) -> Result<Ledger> {
-    let specimen = Specimen::new(&genesis.profile)?;
-    let (segments, term) = (genesis.profile.sector_segments, genesis.profile.term_windows);
+    let specimen = Specimen::new(plan)?;
+    let (segments, term) = (plan.segments(), genesis.profile.term_windows);
     let mut builder = Builder::new(genesis).sealed_with(plan.seal()?);
     let owners = add_accounts(plan, &mut builder);
     let mut nodes = add_nodes(plan, &mut builder, &specimen);
@@ -54,10 +54,10 @@ pub(crate) fn build(plan: &Plan, genesis: Genesis) -> Result<Ledger> {
     Ok(builder.finish())
 }
 
-/// The swarms' payers own the open sectors in turn. A node has a pad for each segment of its one.
+/// The synthetic gateways own the open sectors in turn. A node has a pad for each segment of its one.
 fn add_tails(plan: &Plan, builder: &mut Builder, nodes: &[NodeId], specimen: &Specimen) {
     let payer = |index| key_of("payer", index).public();
-    let payers: Vec<_> = (0..plan.swarms().len()).map(payer).collect();
+    let payers: Vec<_> = (0..plan.gateways as usize).map(payer).collect();
     payers.iter().for_each(|&payer| builder.account(payer, AMPLE));
     for (&three, &payer) in nodes.as_chunks::<REPLICAS>().0.iter().zip(payers.iter().cycle()) {
         builder.open_sector(payer, three);
@@ -81,7 +81,8 @@ fn add_nodes(plan: &Plan, builder: &mut Builder, specimen: &Specimen) -> Vec<Nod
         let region = format!("region-{}", index as u32 % REGIONS);
         builder.node(key_of(name, index).public(), &region, offer)
     };
-    let full = u64::from(plan.replicas + 1) * u64::from(plan.profile().sector_segments);
+    let full = u64::from(plan.replicas) * u64::from(plan.segments())
+        + u64::from(plan.profile().sector_segments);
     let synthetic = |index| add("synthetic node", Port::SyntheticNode, index, full);
     let nodes = (0..plan.nodes as usize).map(synthetic).collect();
     let room = CAPACITY_BYTES / specimen.layout.stored_bytes() as u64;

@@ -100,6 +100,14 @@ impl Builder {
     }
 }
 
+/// Gives this list of data roots to every made-up sector whose root is that of the list.
+pub fn list_data_roots(ledger: &mut Ledger, roots: &[DataRoot]) {
+    let (tables, data_root) = (&mut ledger.tables, SectorRoot::of(roots));
+    for (id, _) in tables.sectors.iter().filter(|(_, sector)| sector.data_root == data_root) {
+        tables.data_roots.insert(id, roots.into());
+    }
+}
+
 /// How many regions [`filled`] spreads its nodes over. One is 200 of 3,000 nodes.
 pub const REGIONS: u32 = 15;
 

@@ -84,7 +84,7 @@ impl Life<'_> {
         if self.seat == 0 {
             self.wait_until(|time| time.tick.0 >= slots / 2).await;
             figures.restart_s = Some(self.time_return(harm::crash(self.verifier)).await?);
-        } else if self.seat == 1 {
+        } else if self.seat == 1 && !self.plan.no_disk_loss {
             self.wait_until(|time| time.tick.0 >= slots / 5).await;
             figures.rejoin_s = Some(self.time_return(harm::lose_disk(self.verifier)).await?);
         }

@@ -45,7 +45,7 @@ struct Swarm {
 }
 
 pub(crate) async fn play(plan: &Plan, part: usize, home: &Path) -> Result<()> {
-    let specimen = Specimen::new(&plan.profile())?;
+    let specimen = Specimen::new(plan)?;
     let swarm = Arc::new(Swarm {
         plan: plan.clone(),
         openings: specimen.openings()?,
@@ -71,7 +71,7 @@ pub(crate) async fn play(plan: &Plan, part: usize, home: &Path) -> Result<()> {
         tokio::spawn(idle(network));
         jobs.spawn(tail.keep());
     }
-    jobs.spawn(payer::play(swarm, part, Network::new(genesis, &key_of("payer", part))));
+    jobs.spawn(payer::play(swarm, part, genesis));
     while let Some(ended) = jobs.join_next().await {
         ended??;
     }

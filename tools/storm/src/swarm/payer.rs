@@ -12,12 +12,13 @@ use load::Outcome;
 use proof::{Batch, PAGE_BYTES};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, MaskBatch};
 use protocol::calls::node::NodeError;
-use protocol::{Action, BatchHeader, Call, ChainHash, LaneId, REPLICAS, Signed};
+use protocol::{Action, BatchHeader, Call, ChainHash, Genesis, LaneId, REPLICAS, Signed};
 use tokio::task::JoinSet;
 use tokio::time::{sleep_until, timeout};
 
 use super::{ASK_TIMEOUT, Swarm};
 use crate::news::Append;
+use crate::plan::key_of;
 use crate::referee::wait_for_tick;
 use crate::state::tail_sector;
 
@@ -34,14 +35,21 @@ struct Payer {
     number: u32,
 }
 
-pub(super) async fn play(swarm: Arc<Swarm>, part: usize, network: Network) -> Result<()> {
+pub(super) async fn play(swarm: Arc<Swarm>, part: usize, genesis: Genesis) -> Result<()> {
     let plan = &swarm.plan;
     if plan.appends == 0.0 {
         return Ok(());
     }
+    let ours = (part as u32..plan.gateways.min(plan.tails())).step_by(plan.swarms().len());
+    try_join_all(ours.map(|gateway| play_gateway(&swarm, gateway, genesis.clone()))).await.map(drop)
+}
+
+async fn play_gateway(swarm: &Arc<Swarm>, gateway: u32, genesis: Genesis) -> Result<()> {
+    let plan = &swarm.plan;
+    let network = Network::new(genesis, &key_of("payer", gateway as usize));
     tokio::spawn(network.clone().follow());
     wait_for_tick(&network, plan.first_slot()).await?;
-    let ours = (part as u32..plan.tails()).step_by(plan.swarms().len());
+    let ours = (gateway..plan.tails()).step_by(plan.gateways as usize);
     // A task for each sector, or on a busy machine all the appends would share one turn.
     let payer = |number| Payer { swarm: swarm.clone(), network: network.clone(), number };
     let sectors: JoinSet<_> = ours.map(|number| payer(number).fill_sector()).collect();
@@ -59,7 +67,8 @@ impl Payer {
         let filling = profile.window().mul_f64(FILLING_WINDOWS);
         let phase = f64::from(self.number + 1) / f64::from(plan.tails());
         let mut full_at = Instant::now() + filling.mul_f64(phase);
-        let mut due = Instant::now() + interval.mul_f64(rand::random());
+        let (began, ramp) = (Instant::now(), Duration::from_secs(plan.ramp_s));
+        let mut due = began + interval.mul_f64(rand::random());
         let lane = |segment| LaneId { sector: tail_sector(plan, self.number), segment };
         let most_batches = (self.swarm.specimen.layout.shared_pages() - 1) / plan.batch_pages;
         let mut is_repeat = false;
@@ -69,6 +78,9 @@ impl Payer {
             }
             let mut parent = ChainHash::START;
             for index in 0..most_batches.max(1) {
+                while due < began + ramp.mul_f64(rand::random()) {
+                    due += interval;
+                }
                 sleep_until(due.into()).await;
                 let appended = self.append(lane, index, &mut parent).await;
                 is_repeat = appended.is_err() && !is_repeat;

@@ -7,15 +7,16 @@
 use anyhow::Result;
 use bytes::Bytes;
 use proof::{CHUNK_BYTES, Commitment, DataTree, Layout, Opening, PageTree, SectorRoot};
-use protocol::Profile;
 use protocol::calls::node::{Chunks, Roots};
+
+use crate::plan::Plan;
 
 pub(crate) struct Specimen {
     pub(crate) layout: Layout,
     /// Over one segment of the noise.
     pub(crate) tree: DataTree,
     pub(super) pages: PageTree,
-    pub(super) roots: Roots,
+    pub(crate) roots: Roots,
     /// A whole segment, as it is read.
     pub(super) read: Chunks,
     stored: Vec<u8>,
@@ -30,12 +31,12 @@ pub(super) struct Openings {
 }
 
 impl Specimen {
-    pub(crate) fn new(profile: &Profile) -> Result<Self> {
-        let layout = Layout::new(profile.segment_bytes())?;
+    pub(crate) fn new(plan: &Plan) -> Result<Self> {
+        let layout = Layout::new(plan.profile().segment_bytes())?;
         let mut noise = vec![0; layout.segment_bytes()];
         blake3::Hasher::new().finalize_xof().fill(&mut noise);
         let ((sealed_root, stored), tree) = (layout.store(&noise)?, DataTree::build(&noise)?);
-        let segments = profile.sector_segments as usize;
+        let segments = plan.segments() as usize;
         let roots =
             Roots { data: vec![tree.root(); segments], sealed: vec![sealed_root; segments] };
         let proof = tree.prove(0..(noise.len() / CHUNK_BYTES) as u32)?;
