@@ -31,11 +31,21 @@ pub enum RecoverError {
     Malformed(SectorId),
     #[error("sector {0} has a batch that has no receipt, and cannot be saved again or sealed yet")]
     Uncertified(SectorId),
+    #[error(
+        "sector {0} has a batch that is intact but has no certificate. It needs all three of its \
+         nodes, or live nodes of three operators with room for a copy"
+    )]
+    IntactButUncertified(SectorId),
     #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
     Scratch(String),
 }
 
 impl RecoverError {
+    /// Whether the bytes were read, so that nothing is lost.
+    pub fn is_intact(&self) -> bool {
+        matches!(self, Self::IntactButUncertified(_))
+    }
+
     /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
     pub fn is_general(&self) -> bool {
         matches!(self, Self::Ledger(_) | Self::Scratch(_) | Self::Read(ReadError::Unlocated(_)))

@@ -28,7 +28,6 @@ impl Survey {
         &self,
         found: &FoundBatch,
     ) -> Result<Certification, RecoverError> {
-        let (sector, _) = found.segment.position();
         // The rest of its lane is likely to be the same, and may be hundreds of batches.
         if !found.segment.lacks_shares().initialized() {
             sleep(SHARES_PATIENCE).await;
@@ -43,9 +42,18 @@ impl Survey {
         };
         tokio::select! {
             outcome = timeout(ATTEMPT_TIMEOUT, certify) => {
-                outcome.unwrap_or(Err(RecoverError::Uncertified(sector)))
+                outcome.unwrap_or_else(|_| Err(self.why_uncertified(found)))
             }
             never = self.hurry(found) => match never {},
+        }
+    }
+
+    fn why_uncertified(&self, found: &FoundBatch) -> RecoverError {
+        let (sector, _) = found.segment.position();
+        // A batch is sent again only once all of it has been read.
+        match daemon::lock(&self.saved_again).get(&found.batch.hash) {
+            Some(sent) if sent.initialized() => RecoverError::IntactButUncertified(sector),
+            _ => RecoverError::Uncertified(sector),
         }
     }
 

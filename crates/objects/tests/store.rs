@@ -10,7 +10,7 @@ use client::Network;
 use daemon::Jobs;
 use futures::TryStreamExt;
 use metadata::Kind;
-use objects::{Content, Options, Store, Write};
+use objects::{Content, Failure, Options, Store, Write};
 use prometheus_client::registry::Registry;
 use protocol::{Credits, Peer, Receipt, SecretKey, SectorId};
 use standin::{Conduct, StandIn};
@@ -396,4 +396,43 @@ async fn a_put_that_had_no_answer_stays_deleted_although_its_batch_was_kept() {
     standin.change(|world| world.holds_seals = false);
     let rebuilt = async |store: &Store| contents(store, &["file"]).await.0;
     assert_eq!(run(&standin, &folder.path().join("second"), rebuilt).await, [None]);
+}
+
+/// A rebuild can read the batches. But it finds no certificate, and nothing can be saved or sealed.
+async fn leave_uncertifiable(standin: &StandIn, folder: &Path) -> Options {
+    save_and_lose_the_shares(standin, folder).await;
+    standin.change(|world| world.free_pads = 0);
+    Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.join("second")) }
+}
+
+/// An open bug, which `docs/reference/known-issues.md` lists.
+#[tokio::test]
+#[should_panic(expected = "a saved file is unavailable")]
+async fn a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify() {
+    let (standin, folder) = start(6).await;
+    run_with(&standin, leave_uncertifiable(&standin, folder.path()).await, async |store| {
+        let found = store.reads.version(&fixtures::bucket().key("small"), None).await;
+        assert!(!matches!(found, Err(Failure::Incomplete)), "a saved file is unavailable");
+        assert_has_the_files(store).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn such_a_batch_is_not_given_up_although_its_sector_is_named_as_lost() {
+    let (standin, folder) = start(6).await;
+    let options = leave_uncertifiable(&standin, folder.path()).await;
+    let lost_sectors = standin.world.borrow().sectors.keys().copied().collect();
+    run_with(&standin, Options { lost_sectors, ..options }, async |store| {
+        assert!(store.reads.incomplete().is_some(), "files that can be read were given up");
+    })
+    .await;
+    standin.change(|world| world.holds_seals = false);
+    run(&standin, &folder.path().join("second"), async |store| {
+        while store.reads.incomplete().is_some() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        assert_has_the_files(store).await;
+    })
+    .await;
 }

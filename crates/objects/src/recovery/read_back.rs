@@ -69,34 +69,44 @@ impl<'a> ReadBack<'a> {
             }
             Err(error) => vec![(gap.segments.clone(), unless_general(error)?)],
         };
-        let Some((_, error)) = failures.first() else { return Ok(Vec::new()) };
+        let (mut unread, unreadable): (Vec<_>, Vec<_>) =
+            failures.into_iter().partition(|(_, error)| error.is_intact());
         let sector = gap.sector;
-        if self.lost_sectors.contains(&sector) {
-            tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
-            return Ok(Vec::new());
+        if let Some((_, error)) = unread.first() {
+            tracing::warn!(%sector, %error, "cannot certify a sector's files yet, and will try again");
         }
-        tracing::warn!(
-            %sector, %error,
-            "cannot read all the names in a sector, and will try again. If it is lost for good, \
-             name it in `lost_sectors`"
-        );
-        Ok(failures.into_iter().map(|(segments, _)| segments).collect())
+        match unreadable.first() {
+            Some((_, error)) if self.lost_sectors.contains(&sector) => {
+                tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
+            }
+            Some((_, error)) => {
+                tracing::warn!(
+                    %sector, %error,
+                    "cannot read all the names in a sector, and will try again. If it is lost for \
+                     good, name it in `lost_sectors`"
+                );
+                unread.extend(unreadable);
+            }
+            None => {}
+        }
+        Ok(unread.into_iter().map(|(segments, _)| segments).collect())
     }
 
     /// Records a segment's entries, and returns the reason if any may be missing.
     async fn read_segment(&self, segment: Found) -> Result<Option<RecoverError>, Interrupted> {
         let _permit = self.segments.acquire().await;
-        let (mut records, mut failure) = (Vec::new(), None);
+        let (mut records, mut failures) = (Vec::new(), Vec::new());
         for entry in self.recovery.entries(segment.clone()).await {
             match entry {
                 Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
-                Err(error) => failure = Some(unless_general(error)?),
+                Err(error) => failures.push(unless_general(error)?),
             }
         }
         // Another copy may be read only in a later attempt, or by another gateway.
         let noted = self.catalogue.note_duplicates(segment.seen_batches());
         future::try_join(future::try_join_all(records), noted).await?;
-        Ok(failure)
+        // A segment with anything intact in it must not be given up.
+        Ok(failures.into_iter().max_by_key(RecoverError::is_intact))
     }
 }
 
