@@ -100,7 +100,7 @@ These ran while lanes were being finished, on a machine that was busier still.
 
 [Stranded lanes](stranded-lanes.md#what-remains) and each role's page list their own gaps.
 
-1. **The simulation missed two planted bugs, so `cargo xtask plant --sim` will fail.** `NoSecondChance-debt` survived 1,450 seeds, where 3 of 300 once caught it. Five tests in `make_ups` do catch it.
+1. **The simulation missed two planted bugs,** which [it now catches](bug-planted-bugs-missed.md). `NoSecondChance-debt` survived 1,450 seeds, where 3 of 300 once caught it. Five tests in `make_ups` do catch it.
    `HonestNeverFaulted-no-roll-call` survived 500 seeds and the rounds' tests of outages. We guessed that the judge's own check of roll calls masks it, but it survived 400 seeds with that removed too. We did not check whether release 0.1 catches either.
 2. **Lanes waste sectors on starved machines.** One chaos test timed out in `put` while its windows took three times their length. It opened about 250 sectors for 422 writes, mostly after a node did not mask a batch.
    The planner's test `nodes_that_are_busy_for_a_while_cost_few_new_sectors` shows one cause: 30 s of declined first batches took 936 sectors, against 7. A node whose seals are in danger declines batches but still reports free pads, and the gateway tries an avoided node again at once if it has no other.

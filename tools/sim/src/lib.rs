@@ -61,6 +61,11 @@ pub fn run_with_outages(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_outages())
 }
 
+/// Runs one seed in which a node's proofs are excused for several windows on end.
+pub fn run_with_debtor(seed: u64) -> Outcome {
+    perform(Plan::of_a_debtor(seed))
+}
+
 /// Runs one seed of an attack on a single lane, by its owner, its nodes and f verifiers together.
 pub fn run_lane_attack(seed: u64) -> Outcome {
     catch_unwind(|| lane::run(seed)).unwrap_or_else(|_| Outcome::panicked())

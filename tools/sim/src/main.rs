@@ -36,6 +36,9 @@ struct Options {
     /// Instead of a whole network, run an attack on one lane by its owner, its nodes and f verifiers.
     #[arg(long, conflicts_with_all = ["flapping", "gang", "outages", "describe"])]
     lane: bool,
+    /// Instead of the usual storm, have stalls excuse one node's late proofs for several windows on end.
+    #[arg(long, conflicts_with_all = ["flapping", "gang", "outages", "lane", "describe"])]
+    debtor: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
     describe: bool,
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
     let run = if options.gang { sim::run_with_gang } else { run };
     let run = if options.outages { sim::run_with_outages } else { run };
     let run = if options.lane { sim::run_lane_attack } else { run };
+    let run = if options.debtor { sim::run_with_debtor } else { run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
     let outcomes: Vec<_> = pool.expect("threads can be started").install(run_all);

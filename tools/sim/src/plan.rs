@@ -12,6 +12,8 @@ use crate::{Millis, STEP_MS};
 
 /// When faults may strike. The slots that were open at the start are over by about then.
 const STORM: Range<Millis> = 2500..16_000;
+/// Long enough for two windows to close, with all their make-up slots.
+const LONG_STORM_END: Millis = 60_000;
 
 #[derive(Debug)]
 pub(crate) struct Plan {
@@ -119,6 +121,22 @@ impl Plan {
             announcements.extend(luck.percent(40).then_some(announcement));
         }
         Self { announcements: Some(announcements), ..self }
+    }
+
+    /// Brief stalls of every verifier excuse one node's late proofs for several windows on end, so it
+    /// is in debt and has no chance to make that up. An ordinary storm is too short for this.
+    pub(crate) fn of_a_debtor(seed: u64) -> Self {
+        let luck = &mut Luck::new(seed, "debtor");
+        let shape = luck.pick(&Shape::ALL);
+        let mut plan = Self { seed, calm_from: LONG_STORM_END, ..Self::quiet(shape) };
+        plan.conduct[luck.below(NODES)] = Conduct::Dawdles;
+        let (deadline, mut at) = (u64::from(shape.deadline_ms), STORM.start);
+        while at < LONG_STORM_END {
+            let span = at..at + luck.within(deadline / 8..deadline / 4);
+            (0..shape.verifiers).for_each(|seat| plan.add(span.clone(), Fault::Paused(seat)));
+            at = span.end + luck.within(deadline / 2..deadline * 3 / 4);
+        }
+        plan
     }
 
     pub(crate) fn is_liar(&self, seat: usize) -> bool {
@@ -234,7 +252,8 @@ impl Plan {
 
     /// Whole steps, so that a fault lasts as long for the verifier as it does on paper.
     fn add(&mut self, span: Range<Millis>, fault: Fault) {
-        let [start, end] = [span.start, span.end].map(|it| it.min(STORM.end) / STEP_MS * STEP_MS);
+        let [start, end] =
+            [span.start, span.end].map(|it| it.min(self.calm_from) / STEP_MS * STEP_MS);
         self.faults.0.extend((start < end).then_some((start..end, fault)));
     }
 }
