@@ -441,6 +441,9 @@ impl Flights {
                         (&mut self.timings[shape.timing_index()].mask, cx.now - *began);
                     self.backoff = self.backoff.saturating_sub(u32::from(took <= *typical * 2));
                     observe(typical, took);
+                    if to.index == 0 {
+                        cx.sectors.first_batches.accepted();
+                    }
                     *phase = Phase::Certifying(Moment { time: cx.now, tick: cx.tick });
                 }
                 return;
@@ -449,6 +452,8 @@ impl Flights {
             Err(failure) => {
                 if failure == MaskFailure::NoAnswer {
                     cx.sectors.nodes.doubt(node);
+                } else if failure == MaskFailure::Declined(NodeError::Busy) && to.index == 0 {
+                    cx.sectors.first_batches.declined(*began, cx.now);
                 }
                 cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch");
             }

@@ -149,6 +149,7 @@ impl Sectors {
         let suspect_regions = self.suspect_regions(now);
         let offers = self.open.iter().filter_map(|(&id, sector)| {
             let may_start = may_start
+                && self.first_batches.is_over(now)
                 && (filling < 2 || self.nodes.fewest_pads(&sector.nodes, &sector.seal) > FEW_PADS);
             let (index, first_page, opened) = match sector.lane {
                 Lane::Unused { opened, .. } if may_start && sector.lane.is_spare_for(need.pads) => {
@@ -196,6 +197,9 @@ impl Sectors {
             to.nodes.iter().for_each(|node| self.nodes.note_load(node.key, now));
         } else if to.index >= STEADY_BATCHES {
             self.steady_until = now + self.profile.window();
+        }
+        if to.index == 0 {
+            self.first_batches.begun(now);
         }
         let lane = self.lane(to.lane).expect("it was just picked");
         let expires = if let Lane::Filling { expires, .. } = *lane { expires } else { now + life };

@@ -8,6 +8,7 @@
 //! for its receipt. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
 //! of which fills a new segment. That is how a large file travels, and most of a burst.
 
+mod backoff;
 mod depth;
 mod flights;
 mod holdup;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use protocol::{Credits, Peer, Profile, REPLICAS, SectorId};
 
+use super::backoff::Backoff;
 use super::lanes::Lane;
 use super::nodes::{Nodes, Pads};
 use super::regions::MAX_SECTORS_TO_SEARCH;
@@ -30,6 +31,7 @@ const MAX_CUT_SHORT: u32 = 2;
 pub(super) struct Sectors {
     pub(super) nodes: Nodes,
     pub(super) open: BTreeMap<SectorId, Sector>,
+    pub(super) first_batches: Backoff,
     opening: usize,
     /// `None` until the gateway may open sectors.
     next_opening: Option<Duration>,
@@ -63,6 +65,7 @@ impl Sectors {
         Self {
             nodes: Nodes::new(profile.window()),
             open: BTreeMap::new(),
+            first_batches: Backoff::default(),
             opening: 0,
             next_opening: None,
             too_few_nodes: false,
@@ -163,8 +166,9 @@ impl Sectors {
             }
             _ => it.lane.is_spare() && wanted_pads.is_none(),
         };
-        let spares =
-            self.open.values().filter(is_spare).filter(|it| self.is_sound(it, now)).count();
+        // While every lane is declined, new sectors would be no better than those that are avoided.
+        let will_do = |it: &&Sector| self.is_sound(it, now) || !self.first_batches.is_over(now);
+        let spares = self.open.values().filter(is_spare).filter(will_do).count();
         let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
         let ahead = (waiting_bytes / WAITING_BYTES_PER_SECTOR).min(IDLE_SECTORS);
         let is_exposed = self.open.len() + self.opening < MAX_SECTORS_TO_SEARCH

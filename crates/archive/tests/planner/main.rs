@@ -342,7 +342,6 @@ fn when_every_node_is_slow_batches_are_left_to_finish() {
 }
 
 #[test]
-#[should_panic(expected = "sectors were wasted")]
 fn nodes_that_are_busy_for_a_while_cost_few_new_sectors() {
     let sectors = |faults: &[_]| {
         let files = steady(LAB, 2.0, SMALL_FILES, seconds(60));
@@ -350,6 +349,19 @@ fn nodes_that_are_busy_for_a_while_cost_few_new_sectors() {
     };
     let (calm, busy) = (sectors(&[]), sectors(&[(Fault::Busy, START..START + seconds(30))]));
     assert!(busy <= calm * 4, "sectors were wasted: {busy}, against {calm}");
+}
+
+#[test]
+fn files_wait_for_busy_nodes_and_are_saved_soon_after_them() {
+    let busy = START..START + seconds(30);
+    for seed in 0..8 {
+        let files = steady(LAB, 2.0, SMALL_FILES, seconds(60));
+        let run = Run::of(one_machine(), seed, &[(Fault::Busy, busy.clone())], files);
+        let saved = run.times(LAB, Ok(()));
+        println!("seed {seed}: {} sectors, longest {:?}", run.network.sectors(), saved.last());
+        assert_eq!(saved.len(), run.files.len(), "seed {seed}");
+        assert!(saved.iter().all(|took| *took < seconds(35)), "seed {seed}");
+    }
 }
 
 #[test]
