@@ -245,3 +245,6 @@ These are fixed, or went with the code that had them:
 - [Object Lock: keeping a version whatever a stolen key does](object-lock.md)
 - [SSE-C: files that only a lab's own key opens](customer-keys.md)
 - [Closing a lane that too few verifiers remember](stranded-lanes.md)
+- [Where a real day's time goes](pads-in-a-real-day.md)
+- [Busy nodes cost a gateway its sectors](bug-busy-nodes-cost-sectors.md)
+- [Performance before lanes](performance-before-lanes.md)
