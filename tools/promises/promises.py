@@ -12,13 +12,13 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
-import commands, lanes, protections, recovery, strains, upgrades
+import commands, edges, lanes, protections, recovery, strains, upgrades
 from history import Check, content, load, outcome
 from network import ANONYMOUS, BASE_PORT, LEDGER, PART, QUICK, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
 from network import Replacements, replace_ledger, say, send, start, until, xml
 from strains import AFTER_HANDOVER_S
 
-SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS + lanes.SCENARIOS + commands.SCENARIOS + protections.SCENARIOS}
+SCENARIOS = {run.__name__: run for run in recovery.SCENARIOS + upgrades.SCENARIOS + strains.SCENARIOS + lanes.SCENARIOS + commands.SCENARIOS + protections.SCENARIOS + edges.SCENARIOS}
 
 
 def fails_enough(passes):
