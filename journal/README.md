@@ -78,6 +78,7 @@ These are fixed, or went with the code that had them:
 - [A restarted verifier answered before its peers knew of its new build](bug-new-build-announced-late.md)
 - [`audit` left out files that the lab had saved with another access key](bug-audit-left-out-a-second-key.md)
 - [The simulation missed two planted bugs](bug-planted-bugs-missed.md)
+- [Unharmed nodes sealed late, for a cause that is still not shown](bug-unharmed-nodes-seal-late.md)
 - [A rebuild advised giving up files that were intact](bug-intact-batch-given-up.md)
 - [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
 - [With a key that had only ever audited, `audit` passed over a removed file](bug-audit-with-a-second-key.md)
