@@ -44,3 +44,17 @@ When we looked, 40 to 50% of the CPU was idle, so a density between three and fo
 
 Two of 1,604 tests failed in that run. A planted bug no longer applied. And `gateways_that_die_or_freeze_under_load_give_no_wrong_answer` waited in vain for a takeover, with SQLite's lock held by the frozen gateway.
 The test means to freeze it between writes. We first blamed a thread that ran on after `SIGSTOP`, and made the test wait until all had stopped. An independent check found the likelier cause: the test probed the lock with `SELECT 1`, which succeeds beside a writer. It now asks for the write lock. We did not reproduce the failure.
+
+## A test that failed by the luck of a draw
+
+`put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved` passed in five runs of the suite on lanes, and failed in a sixth. It makes a file's three holders late, and expects `put` to get sound replicas.
+The new receipt named the same three nodes. A gateway opens sectors and lanes in advance, and with six nodes one sector in twenty has the same three. The logs do not say whether it was such a sector, or the old one before its freeze took hold.
+
+A lab would meet the same error, so we changed the product and left the test as it was.
+
+| option | verdict |
+|---|---|
+| The gateway avoids nodes that the ledger shows as failing | Not built. It learns of that a slot late, so the race stays, and it adds a question for each node |
+| `put` sends the file again, at most twice | Chosen. The fault has closed that sector, so the next upload goes elsewhere. It costs what running `put` again would |
+
+`put_sends_a_file_again_if_its_receipt_names_only_replicas_that_fail` forces the case, and fails with the same words without the change. `renew` still gives the error, and a stock client's file waits for repair.
