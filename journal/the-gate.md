@@ -47,14 +47,14 @@ The test means to freeze it between writes. We first blamed a thread that ran on
 
 ## A test that failed by the luck of a draw
 
-`put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved` passed in five runs of the suite on lanes, and failed in a sixth. It makes a file's three holders late, and expects `put` to get sound replicas.
-The new receipt named the same three nodes. A gateway opens sectors and lanes in advance, and with six nodes one sector in twenty has the same three. The logs do not say whether it was such a sector, or the old one before its freeze took hold.
+`put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved` passed in five runs of the suite on lanes, and failed in the next two. It makes a file's three holders late, and expects `put` to get sound replicas.
+The new receipt named the same three nodes. A gateway opens sectors and lanes in advance, and it judged them only by its own probes, which late nodes answer.
 
 A lab would meet the same error, so we changed the product and left the test as it was.
 
 | option | verdict |
 |---|---|
-| The gateway avoids nodes that the ledger shows as failing | Not built. It learns of that a slot late, so the race stays, and it adds a question for each node |
-| `put` sends the file again, at most twice | Chosen. The fault has closed that sector, so the next upload goes elsewhere. It costs what running `put` again would |
+| `put` sends the file again, at most twice | Not enough: the test still failed 2 times of 25. We had taken the draws for independent, at one in twenty. Six nodes in three regions make only eight trios, and a new network's first sectors probably all go to the first nodes with pads |
+| The gateway also avoids a sector none of whose nodes is passing, and `put` waits eight slots for that | Chosen. The gateway's review every three slots had that answer already. It learns late, so `put` must still send again |
 
 `put_sends_a_file_again_if_its_receipt_names_only_replicas_that_fail` forces the case, and fails with the same words without the change. `renew` still gives the error, and a stock client's file waits for repair.

@@ -102,8 +102,12 @@ async fn a_file_is_verified_read_and_audited_while_masked_and_again_once_sealed(
     assert_eq!(verified_forms(&rig, &masked, &bytes).await, ["masked"; 3]);
     assert!(rig.cli(["verify", "check.receipt"]).await.ok().contains("is for masked replicas"));
     assert_readable(&rig, &masked, &bytes).await;
-    let status = rig.status().await;
-    assert!(status.masked_bytes >= 3 * 9000 && status.sealed_bytes == 0, "{status:?}");
+    wait_for("the ledger to list the file", async || {
+        let status = rig.status().await;
+        assert!(status.masked_bytes > 0 && status.sealed_bytes == 0, "{status:?}");
+        status.masked_bytes >= 3 * 9000
+    })
+    .await;
     let audit = rig.cli(AUDIT).await;
     assert!(audit.succeeded && audit.stderr.contains("not sealed yet: 1 of 1"), "{audit:?}");
     assert_eq!(report(&rig)["files"][0]["form"], "masked");

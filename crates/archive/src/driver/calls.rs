@@ -10,7 +10,9 @@ use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
 use protocol::calls::question::Question;
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::FreePadsBySeal;
-use protocol::{Action, Effect, LaneId, Peer, REPLICAS, Rejection, SectorId, TrafficClass};
+use protocol::{
+    Action, Effect, LaneId, Peer, REPLICAS, Rejection, SectorId, SectorInfo, TrafficClass,
+};
 
 use crate::planner::Event;
 
@@ -44,9 +46,10 @@ pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Clai
             return Event::NotOpened { too_few_nodes: false };
         }
     };
-    match future::join(nodes_and_seal(reader, sector), claim(sector)).await {
-        (Some((nodes, seal)), true) => {
-            return Event::Opened { sector, nodes: Box::new(nodes), seal };
+    match future::join(if_open(reader, sector), claim(sector)).await {
+        (Some(info), true) => {
+            let nodes = Box::new(info.seats.clone().map(|seat| seat.node));
+            return Event::Opened { sector, nodes, seal: info.seal };
         }
         (Some(_), false) => close_sector(network, sector).await,
         (None, _) => {}
@@ -55,14 +58,11 @@ pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Clai
 }
 
 /// A sector's nodes and seal, unless it is closed or the beacon found no place for it.
-pub(super) async fn nodes_and_seal(
-    reader: &Reader,
-    sector: SectorId,
-) -> Option<([Peer; REPLICAS], seal::Params)> {
+pub(super) async fn if_open(reader: &Reader, sector: SectorId) -> Option<Arc<SectorInfo>> {
     loop {
         match reader.locate(sector).await {
             Ok(info) if info.open => {
-                return Some((info.seats.clone().map(|seat| seat.node), info.seal));
+                return Some(info);
             }
             Err(ReadError::Unlocated(_)) => {}
             _ => return None,

@@ -386,9 +386,14 @@ impl Driver {
     async fn review_sectors(self: Arc<Self>) -> Result<(), NoAnswer> {
         let sectors =
             Vec::from_iter(lock(&self.state).planner.sectors().map(|(id, it)| (id, it.clone())));
-        let review = async |(sector, nodes)| {
-            let found = calls::nodes_and_seal(&self.reader, sector).await.map(|(nodes, _)| nodes);
-            if found.as_ref() != Some(&nodes) {
+        let review = async |(sector, nodes): (_, [Peer; REPLICAS])| {
+            let found = calls::if_open(&self.reader, sector).await;
+            if let Some(info) = &found
+                && info.seats.iter().map(|seat| &seat.node).eq(&nodes)
+            {
+                let is_proved = info.seats.iter().any(|seat| seat.passing);
+                self.tell(Event::Reviewed { sector, is_proved });
+            } else {
                 self.tell(Event::SectorLost(sector));
                 if found.is_some() {
                     calls::close_sector(&self.network, sector).await;

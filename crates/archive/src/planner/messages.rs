@@ -131,6 +131,8 @@ pub enum Event {
     Located { sector: SectorId, regions: Vec<String> },
     /// No sector came of a request, perhaps because the ledger had no place for it.
     NotOpened { too_few_nodes: bool },
+    /// Whether the ledger shows any of an open sector's nodes as passing its challenges.
+    Reviewed { sector: SectorId, is_proved: bool },
     /// A sector is closed, or its nodes have changed.
     SectorLost(SectorId),
     /// The ledger's answer to a [`Command::OpenLane`].

@@ -197,6 +197,9 @@ impl Planner {
                 cx.sectors.open.entry(sector).and_modify(|it| it.regions = regions);
             }
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
+            Event::Reviewed { sector, is_proved } => {
+                cx.sectors.open.entry(sector).and_modify(|it| it.is_proved = is_proved);
+            }
             Event::SectorLost(sector) => _ = cx.sectors.open.remove(&sector),
             Event::LaneOpened(lane, outcome) => cx.sectors.lane_opened(lane, outcome, now),
             Event::LaneClosed { lane, kept } => flights.lane_closed(lane, kept, cx),

@@ -51,6 +51,8 @@ pub(super) struct Sector {
     pub(super) seal: seal::Params,
     /// Those of its nodes, by seat, once they are known.
     pub(super) regions: Vec<String>,
+    /// False while all its nodes fail their challenges, even if they answer our probes.
+    pub(super) is_proved: bool,
     /// How many of its lanes have closed, which is the index of the present one.
     pub(super) segments: u32,
     pub(super) lane: Lane,
@@ -108,9 +110,10 @@ impl Sectors {
         self.open.values().filter(move |it| self.nodes.are_up(&it.nodes, now))
     }
 
-    /// Whether none of its nodes is down or being avoided.
+    /// Whether none of its nodes is down or being avoided, and it can be proved.
     pub(super) fn is_sound(&self, sector: &Sector, now: Duration) -> bool {
-        !self.nodes.any_is_down(&sector.nodes, now)
+        sector.is_proved
+            && !self.nodes.any_is_down(&sector.nodes, now)
             && self.nodes.strikes(&sector.nodes, now) <= TOLERATED_STRIKES
             && sector.nodes.iter().all(|node| !self.nodes.laggards.contains(&node.key))
     }
@@ -188,7 +191,16 @@ impl Sectors {
         let (lane, regions) = (Lane::NONE, Vec::new());
         self.open.insert(
             id,
-            Sector { nodes, seal, regions, segments: 0, lane, failures: 0, cut_short: 0 },
+            Sector {
+                nodes,
+                seal,
+                regions,
+                is_proved: true,
+                segments: 0,
+                lane,
+                failures: 0,
+                cut_short: 0,
+            },
         );
     }
 
@@ -214,6 +226,21 @@ impl Sectors {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_spare_sector_whose_nodes_all_fail_their_challenges_is_made_up_for() {
+        let (profile, now) = (Profile::rig(), Duration::ZERO);
+        let mut sectors = Sectors::new(&profile, 1);
+        sectors.balance = Some(Credits(1 << 60));
+        sectors.allow_opening(now);
+        let peer = |number| Peer { key: protocol::PublicKey([number; 32]), address: String::new() };
+        for id in 0..SPARE_SECTORS as u64 {
+            sectors.opened(SectorId(id), [0, 1, 2].map(peer), profile.seal);
+        }
+        assert!(!sectors.begin_opening(None, 0, now));
+        sectors.open.get_mut(&SectorId(0)).unwrap().is_proved = false;
+        assert!(sectors.begin_opening(None, 0, now));
+    }
 
     #[test]
     fn empty_sectors_on_dead_nodes_make_way_after_a_window_even_if_most_nodes_are_down() {

@@ -21,6 +21,8 @@ const WATCH_SLOTS: u32 = 8;
 const ASKS_AT_ONCE: usize = 16;
 /// The lab pays for each time that a file is sent again, so there are few.
 const MAX_RESENDS: usize = 2;
+/// Time for a gateway to notice that nodes fail, and to open a sector on others.
+const RESEND_SLOTS: u32 = 8;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -112,8 +114,7 @@ impl Upkeep {
     }
 
     /// Saves again if [`Self::check_new`] finds that all the new replicas fail. A gateway opens its
-    /// sectors in advance, so it may use one whose nodes have just begun to fail. The ledger then
-    /// closes that sector, and the next upload goes elsewhere.
+    /// sectors in advance, so it may use one whose nodes have just begun to fail.
     pub(super) async fn despite_failing_nodes(
         &self,
         save: impl AsyncFn() -> Result<()>,
@@ -122,7 +123,7 @@ impl Upkeep {
         loop {
             match save().await {
                 Err(error) if error.is::<Unproved>() && resends.next().is_some() => {
-                    sleep(self.network.genesis().profile.slot()).await;
+                    sleep(self.network.genesis().profile.slot() * RESEND_SLOTS).await;
                 }
                 outcome => return outcome,
             }
