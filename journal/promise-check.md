@@ -23,6 +23,44 @@ In the first two, builds and tests were using the same disk throughout. The scri
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
 
+## The latest runs
+
+A model that wrote none of the product ran these, each with a new seed. **69 runs held, and five did not.** None showed a wrong byte, a lost or revived file, a stale answer or a contradicted receipt.
+The binaries were an optimised test build, and the data was on a RAM disk. Up to two runs shared each core, with builds beside them. **The whole set did not run on any one commit,** and nothing ran on the changes after 0bf26afe, which include e8ec8192's to the planner.
+
+| commit | runs that held, with their seeds |
+|---|---|
+| 4bdddc84 | `absence` (773561377), `bereft` (830407042), `blackout` (400947025), `botched` (303540042), `buckets` (529017046), `bulk` (350275211), `cache` (861901902), `chills` (825702075), `clone` (302218298), `collude` (917539320), `dark` (117667983), `doubts` (536376953), `duplicates` (783404962), `eclipses` (80506952), `encryption` (382015328), `flaps` (717781838), `folders` (264624510), `forgers` (80506954), `future` (670543255), `gaps` (838994548), `handover` (535006421), `hostile` (80506951), `impostor` (810375618), `incomplete` (511677593), `index` (717503012), `keys` (962383419), `leaks` (315614777), `leeway` (600256624), `locks` (80506990), `narrow` (579967247), `orphans` (365721658), `production` (20212353), `pruned` (310821807), `relapse` (984452547), `renewal` (635773167), `reseal` (886851303), `restarts` (324682632), `scar` (445540762), `settings` (893370207), `shards` (394378724), `shorthanded --postgres` (298845411), `soak` (740629193), `tenants` (80506941), `term` (702219962), `trickle` (518541405), `twins` (961538941), `unconfirmed` (252632257), `unconfirmed` (409703414), `uploads --postgres` (481867436) |
+| c1bb1a05 | `amnesia` (169459127), `cuts` (940048986), `disks` (290978891), `halt` (678679459), `liars` (124972670), `locks` (439169718), `marking` (913805321) |
+| 0bf26afe | `botched` (157869792), `encryption` (313970193), `future` (594870489), `index` (747423456), `leeway` (436016092), `restore` (675629615), `returns` (384993305), `settings` (528081483), `signers` (428975152), `smudges` (858766522), `snobs` (586181819), `trickle` (845437762), `wages` (511308082) |
+
+Not run: `ahead`, `blink`, `fork`, `inflight`, `journals`, `masked`, `mayhem`, `names`, `newcomers`, `races`, `regions`, `reopen`, `repair`, `replay`, `rollback`, `rolling`, `safeguards`. Nor were the planted wrong answers.
+At 0bf26afe, `cheat short --brief` held: cheaters failed 18 of 18 windows, and honest nodes none of 12. One run of `chaos` (seed 771204) was stopped for want of time, with no result.
+
+| result | promises |
+|---|---|
+| held, last at 4bdddc84, in whole or in part | P7, P14, P15, P16, P17, P30, P36, P38, P40, P41, P48, P51, P58, P62, P71, P72, P73, P74, P76, P78, P81, P83, P85, P87, P88, P91, P93, P102, P103, P104, P105, P107, P109, P110, P112, P114, P120, P124, P125, P126 |
+| held, last at c1bb1a05, in whole or in part | P8, P11, P12, P13, P18, P25, P27, P33, P39, P44, P45, P55, P59, P61, P65, P92, P99, P121, P122 |
+| held, last at 0bf26afe, in whole or in part | P5, P6, P10, P19, P22, P23, P24, P29, P35, P37, P42, P53, P56, P60, P66, P68, P69, P70, P75, P77, P79, P82, P98, P100, P101, P108, P111, P123 |
+| **broken in a run** | P4, P28, P57 and P116 at 4bdddc84, and P46 at c1bb1a05 |
+| **broken by a limit** that the list names, and by none of these runs | P2, P3, P9, P26, P32, P43, P47, P49, P50, P54, P90, P95. P1 falls with P46. P26 and P95 were not checked |
+| not checked in these runs | P20, P21, P31, P34, P52, P63, P64, P67, P80, P84, P86, P89, P94, P96, P97, P106, P113, P115, P117, P118, P119, P127, P128, P129, P130 |
+
+| run that did not hold | what happened |
+|---|---|
+| 4bdddc84: `signers` (80506982) | The open bug again, on a quiet machine: 12 files gave errors for 150 s, until the node returned. The run that held at 0bf26afe does not undo this |
+| 4bdddc84: `relayed` (700047491) | In the first of three cuts of 6 s, no new upload was saved until the cut ended. The gateway logged that four nodes did not mask a batch. **The cause was not found.** Our guess is that a node must ask the ledger about a new lane, which the gateway does not relay |
+| 4bdddc84: `frozen` (459673905) | Three calls for a sealed receipt had no answer in the harness's 30 s. They fell in a time when `status` counted every sector as under-replicated, which ended as the second window after the freeze closed. That fits [the wait for fresh proofs](../docs/reference/health.md). No verdict failed. The scenario is unchanged, so it can fail so again |
+| c1bb1a05: `cheat` (365624858) | **An unharmed node sealed late,** in one of 294 verdicts, with windows of 5 s and cores that were 4% idle. The cheaters failed all 72 of their windows |
+| 4bdddc84: a draft (255765941) | One verifier lied in five ways, and the catalogue was lost during each. No upload resumed within 60 s, and the last reads were refused. The liar answers no question about leases, so each rebuild began [a leeway's wait](../docs/operations/gateways.md#leeway) anew. The draft so tested that limit instead of the lies, and was not kept |
+
+**Are late seals only crowding?** That is still not shown. The six scenarios that had them all held, but one other had one. We did find that the harness starts each run and each devnet in a new session.
+Where Linux schedules by session, that drops any priority that was given to the check's session. From the eighth run on, we set it on each devnet too.
+
+Six scenarios are new: `unconfirmed`, `doubts`, `leeway`, `trickle`, `restarts` and `duplicates`. Nobody else has read them, and none has been seen to fail on a faulty build. The run of `unconfirmed` with seed 409703414 was of a draft that read only metrics.
+
+The changes to existing tests up to e8ec8192 were read too. All are as strict, except that [one planted bug](bug-planted-bugs-missed.md) became easier to catch, and that one test now waits for `status` to count a file, which was never promised at once.
+
 ## The runs on lanes
 
 A model that wrote none of the code read the lanes against their rules, and then ran the check, with 13 new scenarios. **101 runs held, and 26 did not.** None showed a wrong byte, a lost or revived file, a stale answer or a contradicted receipt.
