@@ -57,4 +57,6 @@ A lab would meet the same error, so we changed the product and left the test as 
 | `put` sends the file again, at most twice | Not enough: the test still failed 2 times of 25. We had taken the draws for independent, at one in twenty. Six nodes in three regions make only eight trios, and a new network's first sectors probably all go to the first nodes with pads |
 | The gateway also avoids a sector none of whose nodes is passing, and `put` waits eight slots for that | Chosen. The gateway's review every three slots had that answer already. It learns late, so `put` must still send again |
 
+With both changes, none of 104 runs gave that error. Three failed otherwise, on a machine with a load of up to 850: one found its proofs out of date, and in two a process did not start, probably because its binary was being rebuilt.
+
 `put_sends_a_file_again_if_its_receipt_names_only_replicas_that_fail` forces the case, and fails with the same words without the change. `renew` still gives the error, and a stock client's file waits for repair.
