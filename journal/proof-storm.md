@@ -1,7 +1,7 @@
 # The storm at the verifiers
 
 **The problem.** The challenge path had only ever run with a few dozen nodes. `cargo xtask storm` puts unmodified verifiers under 3,000 nodes of 20,000
-replicas each. [The figures](../docs/reference/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the first three, which had the earlier write path, and then of [that one](#with-tails-and-83-appends-a-second).
+replicas each. [A later run](storm-with-lanes.md) had lanes. This page tells of the first three, which had the earlier write path, and then of [the next](#with-tails-and-83-appends-a-second).
 
 ## How the tool is made
 
@@ -56,7 +56,28 @@ Receipts took 48 s, and **605 reads of 20,032 got a 503** while the verifiers st
 
 ## With tails and 83 appends a second
 
-One run, on 288ec4a. There was no budget for a second.
+One run, on 288ec4a. There was no budget for a second. It had 19 machines, all 80 ms apart, and a ledger without data roots.
+
+| | measured | target |
+|---|---|---|
+| honest replicas faulted | 0 | 0 |
+| void openings | 0 | under 0.1% |
+| cheaters caught: 25 short of one replica's worth in five ways, and 5 without their tails | 30 of 30 | 99% |
+| slots that drew a masked page of the least challenged honest tail | 350 of 900 | at least 1 |
+| verdicts final, after the window's 30 minutes | 7.5 s | 60 s |
+| appends saved a second; those that failed | 82.7; 0 of 149,529 | 99% of 83 |
+| seals of those appends that were challenged, decoded and accepted | 6,152 | |
+| a verifier's cores: the mean, and its busiest 10 s | 3.1, **4.06, a miss** | 4 |
+| its memory at the peak | 8.6 GiB | 10 GiB |
+| its proofs | 1,240 Mbit/s | |
+| the gateway's receipts: the median and the p99 | 1.10 s, **2.0 s, a miss** | 1.5 s |
+| the synthetic appends, likewise | 0.98 s, **7.5 s, a miss** | 1.5 s |
+| their p99s while the window closed | 1.3 s, 1.0 s | no more than 5 s longer |
+| reads that failed, the starving included | 0 of 18,617 | 0 |
+| the longest block, the close included | under 256 ms | |
+| a verifier killed halfway, its page cache dropped, until it judges a slot again | **67 s, a miss** | 60 s |
+| another, with an empty disk | 118 s | 15 minutes |
+| all seven starved for 160 s, from one core each down to a twentieth | 9 slots of 80 judged, nobody faulted | nobody faulted |
 
 ### What could not be made up
 
