@@ -37,3 +37,20 @@ Slow small receipts recur about every 10 s, as BBR's probes do. We tried Reno on
 | Reno, in tmpfs | 0.305 | 8, 29 |
 
 The p99 from a batch's signature to its lock fell from 0.157 s to between 0.092 and 0.100 s, but receipts on a disk were no quicker. So we left it out.
+
+## Before and after the pause for busy nodes
+
+We ran `small day --seconds 30` on the two builds in turn, on a machine of the same kind. No run refused an upload, lost a file, gave a wrong answer or faulted a node. Our time limit ended the first run after its last report.
+
+| | 4bdddc84 | 1cb5822f |
+|---|---|---|
+| files up to 64 KiB: p99 receipt, s | 0.43, 0.38, 0.40 | **0.50, 0.42, 0.52** |
+| small files: p99 read, s | 0.19, 0.11, 0.11 | 0.22, 0.18, 0.18 |
+| a real day: GB saved | 1.96, 1.77, 2.04 | 2.05, 1.63, 1.76 |
+| its p50 receipt, s | 0.59, 0.44, 0.62 | 1.32, 0.37, 0.40 |
+| its p99 receipt, s | 5.33, 2.63, 4.84 | 5.63, 1.13, 1.97 |
+| its p99 read, s | 4.74, 1.98, 4.32 | 5.00, 0.70, 1.52 |
+
+**This shows no gain.** In both builds the real day's p99 follows the bytes that the run happened to draw, so the machine is near its limit at this load. The single runs above drew their loads at random too, and we did not record their bytes, so the differences between those rows are only hints.
+
+Small files were slower with the later build in each pair, though the ranges overlap. The pause acts only after three declined lanes in a row, and reads, which it does not touch, were slower too. So we suspect chance, but have not shown it.
