@@ -250,3 +250,4 @@ These are fixed, or went with the code that had them:
 - [Where a real day's time goes](pads-in-a-real-day.md)
 - [Busy nodes cost a gateway its sectors](bug-busy-nodes-cost-sectors.md)
 - [Performance before lanes](performance-before-lanes.md)
+- [A real day on lanes, and the way to the peak hour](a-real-day-on-lanes.md)
