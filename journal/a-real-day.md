@@ -1,6 +1,6 @@
 # A real day on 150 machines
 
-**The problem.** The write path with pads had run on 48 nodes, with files of 16 KiB. The archive must carry 67 MB/s of files that average 0.8 MB. [The guide](../docs/reference/scale.md#many-machines) has the layout and the results.
+**The problem.** The write path with pads had run on 48 nodes, with files of 16 KiB. The archive must carry 67 MB/s of files that average 0.8 MB. docs/reference/scale.md at 4bdddc84 has the layout and the results.
 The nodes ran c726da7. The verifiers and gateways were restarted with 6822cc0, f3203f6 and the fix of the second section added.
 
 ## Pads in advance
