@@ -81,7 +81,7 @@ async fn list(catalogue: &Catalogue) -> Result<(), CatalogueError> {
 async fn renew(catalogue: &Catalogue, run: RunId) -> Result<(), CatalogueError> {
     let intent = Intent::bare(run, Name::of_renewals(&bucket()), Credits::ZERO, SectorId(0));
     let begin =
-        || catalogue.begin_locked_renewal(bucket(), (Window(0), Window(100)), intent.clone());
+        || catalogue.begin_locked_renewal(bucket(), (Window(0), Window(100)), None, intent.clone());
     while let Some((version, due)) = begin().await? {
         let records =
             due.iter().map(|it| (it.set_by, LockRecord { paid: Window(200), ..it.record }));

@@ -4,7 +4,8 @@
 //! anyone can keep its sectors for longer. If no gateway is known to have refreshed the tombstones,
 //! a rebuild cannot tell such a file from a live one, so it is not served by name, and its sectors
 //! are kept without a charge, since its paid time must go on marking it.
-//! Its row in `dues` is then in no bucket, and lapsed. Any new version of its key removes that row.
+//! Its row in `dues` is then in no bucket, and lapsed. Any new version of its key removes that row, and
+//! a renewal by a gateway that was sure of the file can lift the doubt.
 //!
 //! Buckets, settings, tags and locks have no paid time. So if no gateway is known to have refreshed the
 //! changes to them, all from before the rebuild are doubted, by their serials. An entry that is saved
@@ -16,11 +17,12 @@ use std::time::SystemTime;
 
 use metadata::lock::Lock;
 use metadata::names::Serial;
+use metadata::schedule::Schedule;
 use metadata::settings::Settings;
 use protocol::Window;
 
-use super::sql::{Db, all, exists, first, run};
-use super::{Catalogue, Result, SettingsEntry, Version, locks, schema, serials};
+use super::sql::{Db, Row, all, all_rows, exists, first, run};
+use super::{Catalogue, Result, SettingsEntry, Version, classes, dues, locks, schema, serials};
 
 /// Saves a query for each request. Each heartbeat refreshes it.
 #[derive(Clone, Default)]
@@ -70,6 +72,8 @@ impl Catalogue {
         let sql = format!(
             "SELECT name FROM live_buckets AS b WHERE tenant = ?1 AND name {is} ?2 AND version < ?3
              AND NOT EXISTS (SELECT 1 FROM due_totals WHERE bucket = b.id)
+             AND NOT EXISTS (SELECT 1 FROM locks AS l WHERE l.bucket = b.id AND doubted = 0 AND file =
+                 (SELECT -age FROM objects AS o WHERE o.bucket = l.bucket AND o.key = l.key))
              AND NOT EXISTS (SELECT 1 FROM versions WHERE bucket = b.id AND -age >= ?3)
              ORDER BY name"
         );
@@ -111,6 +115,30 @@ impl DoubtedBelow {
 pub(crate) fn below(db: Db) -> Result<Serial> {
     let serial = first(db, "SELECT doubted_below FROM head", (), |row| row.get(0))?;
     Ok(Serial(serial.unwrap_or_default()))
+}
+
+/// Takes in that these versions were listed when they were paid for until these windows. Those that a
+/// rebuild would then not doubt are certain again. While `doubted_before` is unknown, none is.
+pub(crate) fn lift(
+    db: Db,
+    listed: impl Iterator<Item = (Serial, Window)>,
+    doubted_before: Window,
+    schedule: Option<Schedule>,
+) -> Result<()> {
+    let certain = listed.filter(|(_, paid)| (Window(1)..=*paid).contains(&doubted_before));
+    let sql = "SELECT version, (SELECT file FROM locks WHERE file = version) FROM dues
+               WHERE version IN ({rows}) AND (bucket + 0 = 0 AND lapsed = 1
+                   OR (SELECT doubted FROM locks WHERE file = version) = 1)";
+    let read = |row: &Row| Ok((Serial(row.get(0)?), row.get::<Option<i64>>(1)?.is_some()));
+    for (version, has_lock) in all_rows(db, sql, certain.map(|(it, _)| (it.0,)), read)? {
+        if has_lock {
+            // The lock's row has its paid time, and would take the doubt back from its due.
+            dues::stop(db, version)?;
+            run(db, "UPDATE locks SET doubted = 0 WHERE file = ?1", (version.0,))?;
+        }
+        classes::derive(db, version, doubted_before, schedule)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn mark(db: Db, paid_before: Window) -> Result<()> {

@@ -1,19 +1,18 @@
 //! How long each listed file is paid for. A version that is overwritten or deleted owes nothing more.
 
-use std::collections::BTreeMap;
-
-use metadata::Rent;
 use metadata::names::{Bucket, Serial};
 use protocol::{Credits, Window};
 
-use super::sql::{Db, Row, all, all_rows, changes, first, run, run_rows};
+use super::sql::{Db, Row, all, changes, first, run};
 use super::{Catalogue, Result, Term, buckets};
 
-pub(crate) const DUE: &str = "SELECT version, price, paid FROM dues
-    WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 ORDER BY paid, version LIMIT ?4";
-const OR_ADD: &str = "ON CONFLICT (bucket, paid) DO UPDATE
+pub(crate) const DUE: &str = "SELECT version, price, paid, ends FROM dues
+    WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 AND (paid, version) > (?4, ?5)
+    ORDER BY paid, version LIMIT ?6";
+pub(crate) const OR_ADD: &str = "ON CONFLICT (bucket, paid) DO UPDATE
     SET price = due_totals.price + excluded.price, files = due_totals.files + excluded.files";
-const LAPSES_AT_ONCE: usize = 1024;
+/// Also how many files one entry renews.
+pub(crate) const FILES_AT_ONCE: usize = 1024;
 const UNDONE_AT_ONCE: i64 = 256;
 
 /// A listed file, the price of renewing it, and the window until which it is paid for.
@@ -58,9 +57,15 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// Some of a bucket's files that are paid for no longer than this, and have not lapsed.
-    pub async fn newly_due(&self, bucket: Bucket, window: Window) -> Result<Vec<Due>> {
-        self.db.read(move |db| due(db, &bucket, false, window, LAPSES_AT_ONCE)).await
+    /// Those of [`Catalogue::due_after`] that have not lapsed.
+    pub async fn newly_due(
+        &self,
+        bucket: Bucket,
+        window: Window,
+        after: Option<Due>,
+    ) -> Result<Vec<Due>> {
+        let files = self.due_after(bucket, false, window, after).await?;
+        Ok(files.into_iter().map(|(file, _)| file).collect())
     }
 
     /// The next few of a bucket's files that are paid for no longer than this, each with the window
@@ -72,16 +77,7 @@ impl Catalogue {
         window: Window,
         after: Option<Due>,
     ) -> Result<Vec<(Due, Window)>> {
-        let sql = "SELECT version, price, paid, ends FROM dues
-                   WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 AND (paid, version) > (?4, ?5)
-                   ORDER BY paid, version LIMIT ?6";
-        let (paid, version) = after.map_or((0, 0), |file| (file.paid.0, file.version.0));
-        let read = move |db: Db| {
-            let id = buckets::id(db, &bucket)?;
-            let params = (id, has_lapsed, window.0, paid, version, LAPSES_AT_ONCE as u64);
-            all(db, sql, params, |row| Ok((Due::from_row(row)?, row.get(3)?)))
-        };
-        self.db.read(read).await
+        self.db.read(move |db| due(db, &bucket, has_lapsed, window, after)).await
     }
 
     /// The next few files that are in doubt, and are not known to last beyond this window.
@@ -93,14 +89,15 @@ impl Catalogue {
         let sql = "SELECT version, price, paid FROM dues
                    WHERE bucket = 0 AND lapsed = 1 AND ends <= ?1 AND (paid, version) > (?2, ?3)
                    ORDER BY paid, version LIMIT ?4";
-        let (paid, version) = after.map_or((0, 0), |file| (file.paid.0, file.version.0));
-        let params = (window.0, paid, version, LAPSES_AT_ONCE as u64);
+        let (paid, version) = Due::position(after);
+        let params = (window.0, paid, version, FILES_AT_ONCE as u64);
         self.db.read(move |db| all(db, sql, params, Due::from_row)).await
     }
 
-    /// Notes that these files' grace periods are bought, except for any that was renewed meanwhile.
+    /// Notes that these files' grace periods are bought, except for any that was renewed or locked
+    /// meanwhile.
     pub async fn mark_lapsed(&self, files: Vec<Due>) -> Result<()> {
-        let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2";
+        let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2 AND bucket + 0 > 0";
         let write = move |db: Db| {
             files.iter().try_for_each(|file| run(db, sql, (file.version.0, file.paid.0)))
         };
@@ -142,6 +139,11 @@ impl Due {
     pub(crate) fn from_row(row: &Row) -> Result<Self> {
         Ok(Self { version: Serial(row.get(0)?), price: Credits(row.get(1)?), paid: row.get(2)? })
     }
+
+    /// The values of `paid` and `version` after which the next page begins.
+    pub(crate) fn position(last: Option<Self>) -> (u32, i64) {
+        last.map_or((0, 0), |file| (file.paid.0, file.version.0))
+    }
 }
 
 pub(crate) fn due(
@@ -149,16 +151,19 @@ pub(crate) fn due(
     bucket: &Bucket,
     has_lapsed: bool,
     window: Window,
-    limit: usize,
-) -> Result<Vec<Due>> {
-    all(db, DUE, (buckets::id(db, bucket)?, has_lapsed, window.0, limit as u64), Due::from_row)
+    after: Option<Due>,
+) -> Result<Vec<(Due, Window)>> {
+    let (id, (paid, version)) = (buckets::id(db, bucket)?, Due::position(after));
+    let params = (id, has_lapsed, window.0, paid, version, FILES_AT_ONCE as u64);
+    all(db, DUE, params, |row| Ok((Due::from_row(row)?, row.get(3)?)))
 }
 
 /// For a file that a renewal has paid for, which may not have been recorded yet.
 pub(crate) fn extend(db: Db, version: Serial, paid: Window) -> Result<()> {
     take_from_totals(db, version)?;
-    let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0, 0)
-               ON CONFLICT (version) DO UPDATE SET paid = ?2, lapsed = 0 WHERE dues.paid < ?2";
+    let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0, 0) ON CONFLICT (version) DO UPDATE
+               SET paid = ?2, lapsed = CASE WHEN dues.bucket = 0 THEN dues.lapsed ELSE 0 END
+               WHERE dues.paid < ?2";
     run(db, sql, (version.0, paid.0))?;
     note_if_undone(db, version)?;
     add_to_totals(db, version)
@@ -183,29 +188,6 @@ pub(crate) fn forget_unlisted(db: Db, window: Window, limit: i64) -> Result<bool
     let sql = "DELETE FROM dues WHERE version IN
                (SELECT version FROM dues WHERE bucket = 0 AND lapsed = 0 AND paid < ?1 LIMIT ?2)";
     changes(db, sql, (window.0, limit))
-}
-
-/// For files that are now listed, each in its bucket. Any renewal that was recorded first still counts.
-pub(crate) fn start(db: Db, files: &[(i64, Term, Rent)]) -> Result<()> {
-    let sql = "INSERT INTO dues VALUES {rows} ON CONFLICT (version) DO UPDATE
-               SET bucket = excluded.bucket, price = excluded.price, ends = excluded.ends
-               RETURNING version, paid";
-    let rows = files.iter().map(|(bucket, term, rent)| {
-        (term.version.0, *bucket, rent.renewal_price.0, rent.paid.0, false, term.ends.0)
-    });
-    let paid = all_rows(db, sql, rows, |row| Ok((row.get(0)?, row.get(1)?)))?;
-    let (paid, mut totals) = (BTreeMap::<i64, Window>::from_iter(paid), BTreeMap::new());
-    for (bucket, Term { version, .. }, rent) in files {
-        // An upload's paid time is rounded up to a day, which its sectors need not last.
-        if paid[&version.0] > rent.paid {
-            note_if_undone(db, *version)?;
-        }
-        let (price, count) = totals.entry((*bucket, paid[&version.0].0)).or_insert((0, 0));
-        (*price, *count) = (*price + rent.renewal_price.0, *count + 1);
-    }
-    let rows =
-        totals.into_iter().map(|((bucket, paid), (price, count))| (bucket, paid, price, count));
-    run_rows(db, &format!("INSERT INTO due_totals VALUES {{rows}} {OR_ADD}"), rows)
 }
 
 /// For a version that is no longer listed, and so never will be again.

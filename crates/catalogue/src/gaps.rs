@@ -95,7 +95,7 @@ impl Catalogue {
 
     /// Replaces a gap with the runs of its segments that are still `unread`, which may be none.
     pub async fn narrow_gap(&self, gap: Gap, unread: Vec<Range<u32>>) -> Result<()> {
-        let doubted_before = Window(self.doubted_before.load(Ordering::Relaxed));
+        let doubted_before = self.doubted_before();
         let write = move |db: Db| {
             let sql =
                 "DELETE FROM gaps WHERE sector = ?1 AND first_segment = ?2 AND end_segment = ?3";
@@ -113,6 +113,11 @@ impl Catalogue {
     pub async fn doubt_files_paid_before(&self, window: Window) -> Result<()> {
         self.doubted_before.store(window.0, Ordering::Relaxed);
         self.db.write(move |db| doubt_if_complete(db, window)).await
+    }
+
+    /// It is 0 until this gateway has been told.
+    pub(crate) fn doubted_before(&self) -> Window {
+        Window(self.doubted_before.load(Ordering::Relaxed))
     }
 
     /// Gives up waiting for the remaining gaps. Every write from now on outranks all that is in them.

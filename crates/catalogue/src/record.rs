@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
-use metadata::lock::Lock;
+use metadata::lock::{Lock, LockRecord};
 use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use metadata::{Kind, Metadata};
 use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 
+use super::classes::{self, Standing};
 use super::group::Groupable;
 use super::sql::{Db, Value, all_rows, changes, decoded, encoded, run, run_rows};
 use super::versions::{self, Term};
 use super::{
-    Catalogue, Result, Witness, advances, billing, buckets, burials, dues, intents, leeway,
+    Catalogue, Result, Witness, advances, billing, buckets, burials, doubts, dues, intents, leeway,
     lock_slot, locks, renewals, settings, tags, uploads,
 };
 
@@ -26,6 +27,7 @@ struct Recording {
     entry: Metadata,
     claim: Value,
     schedule: Option<Schedule>,
+    doubted_before: Window,
     is_doubting: bool,
     witness: Arc<OnceLock<Witness>>,
     oldest_news: Arc<Mutex<Option<Serial>>>,
@@ -42,6 +44,7 @@ impl Catalogue {
             entry: Metadata::of(label)?,
             claim: encoded(&receipt.claim),
             schedule: self.schedule.get().copied(),
+            doubted_before: self.doubted_before(),
             is_doubting: self.is_doubting(),
             witness: self.witness.clone(),
             oldest_news: self.oldest_news.clone(),
@@ -189,6 +192,12 @@ fn record<'a>(
         let period = new.schedule.map_or(paid, |schedule| schedule.period_of(paid));
         billing::count_renewal(db, &bucket.tenant, period, version, entry)
     };
+    let record_locks = |records: &[(Serial, LockRecord)]| {
+        locks::record(db, records, new.schedule)?;
+        let listed =
+            records.iter().filter(|(_, it)| it.was_listed).map(|(_, it)| (it.file, it.paid));
+        doubts::lift(db, listed, new.doubted_before, new.schedule).map(|()| None)
+    };
     match &entry.kind {
         Kind::Tags { file, .. } => return tags::record(db, version, *file, ends).map(|()| None),
         Kind::Part(part) => return uploads::record_part(db, version, *part).map(|()| None),
@@ -200,17 +209,18 @@ fn record<'a>(
         Kind::Renewal(files) => {
             count_renewal(files.iter().map(|file| file.paid).max())?;
             renewals::record(db, version, ends, files)?;
-            return locks::settle(db, files.iter().map(|it| it.version), new.schedule)
-                .map(|()| None);
+            locks::settle(db, files.iter().map(|it| it.version), new.schedule)?;
+            let listed = files.iter().map(|it| (it.version, it.paid));
+            return doubts::lift(db, listed, new.doubted_before, new.schedule).map(|()| None);
         }
         Kind::LockedRenewal(records) => {
             count_renewal(records.iter().map(|(_, record)| record.paid).max())?;
             renewals::record(db, version, ends, &[])?;
-            return locks::record(db, records, new.schedule).map(|()| None);
+            return record_locks(records);
         }
         Kind::Lock(record) => {
             tags::record(db, version, lock_slot(record.file), ends)?;
-            return locks::record(db, &[(version, *record)], new.schedule).map(|()| None);
+            return record_locks(&[(version, *record)]);
         }
         Kind::File(_) | Kind::Deletion | Kind::Bucket | Kind::Settings(_) => {}
     }
@@ -266,7 +276,8 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
             }
             None => {}
         }
-        rented.extend(entry.rent.filter(|_| !has_lock).map(|rent| (bucket, *term, rent)));
+        let rent = entry.rent.filter(|_| !has_lock);
+        rented.extend(rent.map(|rent| Standing::listed(bucket, *term, rent)));
         match entry.kind {
             Kind::File(_) => listed.push((bucket, key, -version.0)),
             _ => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", (bucket, key))?,
@@ -275,7 +286,7 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
     run_rows(db, "INSERT INTO versions VALUES {rows}", rows)?;
     let sql = "INSERT INTO objects VALUES {rows} ON CONFLICT (bucket, key) DO UPDATE SET age = excluded.age";
     run_rows(db, sql, listed)?;
-    dues::start(db, &rented)?;
+    classes::enter(db, &rented)?;
     locks::add_files(db, &locked)?;
     let changed = locked.iter().map(|(_, version, _)| *version).chain(hidden);
     locks::settle(db, changed, new.first().and_then(|(_, it)| it.schedule))

@@ -9,19 +9,22 @@ use metadata::Renewed;
 use metadata::names::{Bucket, Serial};
 use protocol::{Credits, Window};
 
-use super::dues::{self, Due};
+use super::dues::{self, Due, FILES_AT_ONCE};
 use super::sql::{Db, all, run};
 use super::{Catalogue, Intent, Result, Turn, gaps, intents, locks};
 
-/// How many files one entry renews.
-const FILES_AT_ONCE: usize = 1024;
 const FORGOTTEN_AT_ONCE: i64 = 1024;
+
+/// How far one pass over a bucket has come among the files that have not lapsed, and among those that
+/// have. A file that cannot be renewed stays due, and must not be chosen again in that pass.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Tried([Option<Due>; 2]);
 
 /// What came of asking to renew some of a bucket's files.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Reservation {
     /// These files' prices are set aside. The write must now be recorded or withdrawn.
-    Made(Serial, Vec<Due>),
+    Made(Serial, Vec<Due>, Tried),
     NothingDue,
     TooLittleCredit,
     /// An earlier renewal may still land.
@@ -37,9 +40,10 @@ impl Catalogue {
         &self,
         bucket: Bucket,
         due_by: Window,
+        tried: Tried,
         intent: Intent,
     ) -> Result<Reservation> {
-        self.db.write(move |db| begin(db, &bucket, due_by, intent.clone())).await
+        self.db.write(move |db| begin(db, &bucket, due_by, tried, intent.clone())).await
     }
 
     /// Forgets the entries of renewals that have ended, and what they paid for files that are not
@@ -64,27 +68,40 @@ impl Catalogue {
     }
 }
 
-fn begin(db: Db, bucket: &Bucket, due_by: Window, intent: Intent) -> Result<Reservation> {
+fn begin(
+    db: Db,
+    bucket: &Bucket,
+    due_by: Window,
+    mut tried: Tried,
+    intent: Intent,
+) -> Result<Reservation> {
     if gaps::any(db)? {
         return Ok(Reservation::Incomplete);
     }
     if intents::is_flying(db, &intent.name)? {
         return Ok(Reservation::Contended);
     }
-    let mut due = dues::due(db, bucket, true, due_by, FILES_AT_ONCE)?;
-    due.extend(dues::due(db, bucket, false, due_by, FILES_AT_ONCE)?);
+    let mut due = Vec::new();
+    for has_lapsed in [true, false] {
+        let page = dues::due(db, bucket, has_lapsed, due_by, tried.0[usize::from(has_lapsed)])?;
+        due.extend(page.into_iter().map(|(file, _)| (file, has_lapsed)));
+    }
     if due.is_empty() {
         return Ok(Reservation::NothingDue);
     }
     let mut left = intents::spendable(db, &bucket.tenant, intent.credit)?;
-    due.retain(|file| left.checked_sub(file.price).map(|rest| left = rest).is_some());
+    due.retain(|(file, _)| left.checked_sub(file.price).map(|rest| left = rest).is_some());
     due.truncate(FILES_AT_ONCE);
     if due.is_empty() {
         return Ok(Reservation::TooLittleCredit);
     }
+    for &(file, has_lapsed) in &due {
+        tried.0[usize::from(has_lapsed)] = Some(file);
+    }
+    let due = Vec::from_iter(due.into_iter().map(|(file, _)| file));
     let charge: Credits = due.iter().map(|file| file.price).sum();
     Ok(match intents::begin(db, &Intent { charge, ..intent })? {
-        (version, Turn::Go) => Reservation::Made(version, due),
+        (version, Turn::Go) => Reservation::Made(version, due, tried),
         _ => Reservation::Contended,
     })
 }

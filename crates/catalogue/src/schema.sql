@@ -189,9 +189,8 @@ CREATE TABLE charges (
 CREATE TABLE unbilled (version INTEGER PRIMARY KEY) STRICT;
 
 -- Each listed file, the price of renewing it, and the window until which its tenant has paid. A
--- file has `lapsed` once a renewal was missed and its grace period was bought. The bucket is 0 if
--- only a renewal of the file has been recorded, as happens in a rebuild. A file that has lapsed and
--- has no bucket is in doubt: see doubts.rs.
+-- file has `lapsed` once a renewal was missed and its grace period was bought. That column and the
+-- sign of `bucket` also say which job renews it: see classes.rs.
 CREATE TABLE dues (
     version INTEGER PRIMARY KEY,
     bucket INTEGER NOT NULL,
@@ -211,7 +210,8 @@ CREATE TABLE due_totals (
     PRIMARY KEY (bucket, paid)
 ) STRICT, WITHOUT ROWID;
 
--- The files that are paid for beyond their ends, until their sectors have been renewed.
+-- The files that are paid for beyond their ends, until their sectors have been renewed. A row with a
+-- negative version is no file: see review.rs.
 CREATE TABLE undone_files (version INTEGER PRIMARY KEY) STRICT;
 
 -- The entries that charged for renewals. Each is forgotten once it has ended.

@@ -23,9 +23,12 @@ use crate::leadership::Leadership;
 
 pub(crate) const SECTORS_AT_ONCE: usize = 32;
 
-/// What the ledger has just said of sectors' ends. Many versions share each.
+/// What the ledger has just said of sectors' ends. Many versions share each, so silence is waited for
+/// only once too.
 #[derive(Default)]
-pub(crate) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
+pub(crate) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Answer>>>>);
+
+type Answer = Result<Option<Window>, NoAnswer>;
 
 /// What other lanes have of a file whose sectors have ended.
 enum Duplicate {
@@ -94,7 +97,7 @@ impl Expiry {
     ) -> Result<Option<Window>, NoAnswer> {
         let ask = async || Ok(self.network.ask(&Locate(id), ASK_TIMEOUT).await?.map(|it| it.ends));
         let known = lock(&ends.0).entry(id).or_default().clone();
-        known.get_or_try_init(ask).await.copied()
+        *known.get_or_init(ask).await
     }
 
     /// Whether the ledger has a copy's sectors, but not its batches. A restore under b1aef5fb could

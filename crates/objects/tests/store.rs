@@ -1,5 +1,8 @@
 //! A store by itself, with no S3 server and no process of its own, on a stand-in network.
 
+#[path = "store/renewals.rs"]
+mod renewals;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;

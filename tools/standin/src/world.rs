@@ -45,6 +45,8 @@ pub struct World {
     pub sectors: BTreeMap<SectorId, Sector>,
     /// Sectors that the ledger says it does not have, although their nodes do.
     pub forgotten: BTreeSet<SectorId>,
+    /// Sectors whose renewal the ledger rejects.
+    pub unrenewable: BTreeSet<SectorId>,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// Every account has this much.
@@ -113,6 +115,7 @@ impl World {
             false_nodes: Vec::new(),
             sectors: BTreeMap::new(),
             forgotten: BTreeSet::new(),
+            unrenewable: BTreeSet::new(),
             inquiries: 0,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
@@ -217,6 +220,11 @@ impl World {
             &Action::Freeze(lane) => self.close_lane(lane),
             Action::CloseSector(id) => {
                 self.sectors.get_mut(id).ok_or(Rejection::NotFound)?.open = false;
+            }
+            &Action::Renew { sector, ends } if !self.unrenewable.contains(&sector) => {
+                let sector = self.sectors.get_mut(&sector).ok_or(Rejection::NotFound)?;
+                sector.ends = ends.max(sector.ends);
+                return Ok(Effect::Paid(Credits::ZERO));
             }
             &Action::Demand { sector, segment } if self.serves_demands => {
                 self.demands.push((sector, segment));

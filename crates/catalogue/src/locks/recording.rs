@@ -9,6 +9,7 @@ use metadata::schedule::Schedule;
 use metadata::{Metadata, Rent};
 use protocol::{Credits, Window};
 
+use crate::classes::{self, Standing};
 use crate::sql::{Db, Row, all, all_rows, encoded, run, run_rows};
 use crate::versions::{self, Key};
 use crate::{Result, Term, buckets, dues};
@@ -37,16 +38,12 @@ const STANDING: &str = "
     FROM locks AS l WHERE file IN ({rows}) AND l.bucket + 0 > 0";
 
 /// All that the catalogue knows of a recorded version that has, or has had, a lock.
-struct Standing {
-    term: Term,
+struct WithLock {
+    standing: Standing,
     lock: Lock,
     tenant: String,
-    bucket: i64,
-    rent: Rent,
     listed_paid: Window,
     set_aside: i64,
-    is_listed: bool,
-    is_doubted: bool,
     has_due: bool,
 }
 
@@ -104,26 +101,19 @@ pub(crate) fn settle(
     files: impl IntoIterator<Item = Serial>,
     schedule: Option<Schedule>,
 ) -> Result<()> {
-    let (mut rows, mut rented, mut more) = (Vec::new(), Vec::new(), BTreeMap::<_, i64>::new());
-    for it in all_rows(db, STANDING, files.into_iter().map(|file| (file.0,)), Standing::from_row)? {
-        let Standing { term: term @ Term { version, ends }, rent, .. } = it;
+    let (mut rows, mut settled, mut more) = (Vec::new(), Vec::new(), BTreeMap::<_, i64>::new());
+    for it in all_rows(db, STANDING, files.into_iter().map(|file| (file.0,)), WithLock::from_row)? {
+        let Standing { term: Term { version, .. }, rent, is_doubted, .. } = it.standing;
         let needed = schedule.map(|schedule| schedule.lock_price(&it.lock, rent).0.cast_signed());
         let set_aside = needed.unwrap_or(it.set_aside);
         *more.entry(it.tenant).or_default() += set_aside - it.set_aside;
-        rows.push((version.0, rent.paid.0, it.listed_paid.0, set_aside, it.is_doubted));
+        rows.push((version.0, rent.paid.0, it.listed_paid.0, set_aside, is_doubted));
         if it.has_due {
             dues::stop(db, version)?;
         }
-        if set_aside > 0 {
-            rented.push((-it.bucket, term, rent));
-        } else if it.is_doubted {
-            let row = (version.0, rent.renewal_price.0, rent.paid.0, ends.0);
-            run(db, "INSERT INTO dues VALUES (?1, 0, ?2, ?3, 1, ?4)", row)?;
-        } else if it.is_listed {
-            rented.push((it.bucket, term, rent));
-        }
+        settled.push(Standing { is_locked: set_aside > 0, ..it.standing });
     }
-    dues::start(db, &rented)?;
+    classes::enter(db, &settled)?;
     let sql = "UPDATE locks
                SET paid = column2, listed_paid = column3, set_aside = column4, doubted = column5
                FROM (VALUES {rows}) AS settled WHERE file = column1";
@@ -157,23 +147,28 @@ pub(crate) fn forget_orphans(db: Db) -> Result<()> {
     run(db, sql, ())
 }
 
-impl Standing {
+impl WithLock {
     fn from_row(row: &Row) -> Result<Self> {
         let (file, known): (i64, Window) = (row.get(0)?, row.get(4)?);
         let due: Option<Window> = row.get(11)?;
         // Only an ordinary renewal, and so only of a listed version, takes the due beyond the lock's row.
         let renewed = due.filter(|paid| *paid > known);
         let is_listed = row.get::<Option<i64>>(10)? == Some(file);
-        Ok(Self {
+        let set_aside = row.get(6)?;
+        let standing = Standing {
+            bucket: row.get(2)?,
             term: Term { version: Serial(file), ends: row.get(9)? },
+            rent: Rent { paid: renewed.unwrap_or(known), renewal_price: Credits(row.get(3)?) },
+            is_listed,
+            is_locked: set_aside > 0,
+            is_doubted: is_listed && (row.get(7)? || row.get::<Option<bool>>(12)? == Some(true)),
+        };
+        Ok(Self {
+            standing,
             lock: row.decode(1)?,
             tenant: row.get(8)?,
-            bucket: row.get(2)?,
-            rent: Rent { paid: renewed.unwrap_or(known), renewal_price: Credits(row.get(3)?) },
             listed_paid: renewed.unwrap_or(row.get(5)?),
-            set_aside: row.get(6)?,
-            is_listed,
-            is_doubted: is_listed && (row.get(7)? || row.get::<Option<bool>>(12)? == Some(true)),
+            set_aside,
             has_due: due.is_some(),
         })
     }

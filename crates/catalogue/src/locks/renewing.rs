@@ -11,16 +11,17 @@ const FILES_AT_ONCE: u64 = 1024;
 const DUE: &str = "
     SELECT file, set_by, state, due.paid, due.price, doubted,
         (SELECT -age FROM objects AS o WHERE o.bucket = l.bucket AND o.key = l.key)
-    FROM (SELECT version, price, paid FROM dues WHERE bucket = ?1 AND lapsed = 0 AND paid <= ?2
-          ORDER BY paid, version LIMIT ?3) AS due
-    CROSS JOIN locks AS l WHERE file = version";
+    FROM (SELECT version, price, paid FROM dues
+          WHERE bucket = ?1 AND lapsed = 0 AND paid <= ?2 AND (paid, version) > (?3, ?4)
+          ORDER BY paid, version LIMIT ?5) AS due
+    CROSS JOIN locks AS l WHERE file = version ORDER BY due.paid, version";
 
 /// A locked version that is due.
 pub struct LockedDue {
     /// The entry that set its lock.
     pub set_by: Serial,
     pub record: LockRecord,
-    pub price: Credits,
+    price: Credits,
 }
 
 impl Catalogue {
@@ -43,7 +44,7 @@ impl Catalogue {
                    WHERE bucket = ?1 AND lapsed = 0 AND paid <= ?2 AND ends <= ?2
                        AND (paid, version) > (?3, ?4)
                    ORDER BY paid, version LIMIT ?5";
-        let (paid, version) = after.map_or((0, 0), |file| (file.paid.0, file.version.0));
+        let (paid, version) = Due::position(after);
         let read = move |db: Db| {
             let params = (-buckets::id(db, &bucket)?, window.0, paid, version, FILES_AT_ONCE);
             all(db, sql, params, Due::from_row)
@@ -51,20 +52,21 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// Begins the write that renews some of a bucket's locked versions. Their price is set aside
+    /// Begins the write that renews a bucket's next few locked versions. Their price is set aside
     /// already. `None` if none is due, or if another renewal of them may be in flight or unread.
     pub async fn begin_locked_renewal(
         &self,
         bucket: Bucket,
         (now, due_by): (Window, Window),
+        after: Option<Due>,
         intent: Intent,
     ) -> Result<Option<(Serial, Vec<LockedDue>)>> {
-        let schedule = self.schedule.get().copied();
+        let (schedule, (paid, version)) = (self.schedule.get().copied(), Due::position(after));
         let write = move |db: Db| {
             if gaps::any(db)? || intents::is_flying(db, &intent.name)? {
                 return Ok(None);
             }
-            let params = (-buckets::id(db, &bucket)?, due_by.0, FILES_AT_ONCE);
+            let params = (-buckets::id(db, &bucket)?, due_by.0, paid, version, FILES_AT_ONCE);
             let due = all(db, DUE, params, LockedDue::from_row)?;
             if due.is_empty() {
                 return Ok(None);
@@ -86,6 +88,10 @@ impl Catalogue {
 }
 
 impl LockedDue {
+    pub fn due(&self) -> Due {
+        Due { version: self.record.file, price: self.price, paid: self.record.paid }
+    }
+
     fn from_row(row: &Row) -> Result<Self> {
         let file = Serial(row.get(0)?);
         let was_listed = !row.get::<bool>(5)? && row.get::<Option<i64>>(6)? == Some(file.0);

@@ -21,13 +21,13 @@ on_both! {
 const FILE: Serial = Serial(1);
 
 /// A renewal adds 50 windows for 3 credits, and a file is first paid for until window 100.
-async fn join(site: &Site) -> (Catalogue, RunId) {
+pub(super) async fn join(site: &Site) -> (Catalogue, RunId) {
     let (catalogue, run) = sharing::join(site, "here").await;
     catalogue.set_schedule(Schedule::of(&Profile { term_windows: 100, ..Profile::production() }));
     (catalogue, run)
 }
 
-fn until(window: u32) -> Lock {
+pub(super) fn until(window: u32) -> Lock {
     let retention = Retention { mode: RetentionMode::Compliance, until: UnixTime(1 << 46) };
     Lock { retention: Some(retention), last_window: Window(window), ..Lock::default() }
 }
@@ -36,11 +36,11 @@ fn locked_file(lock: Lock) -> Kind {
     Kind::File(File { lock, ..File::default() })
 }
 
-fn record(lock: Lock, paid: u32, was_listed: bool) -> LockRecord {
+pub(super) fn record(lock: Lock, paid: u32, was_listed: bool) -> LockRecord {
     LockRecord { file: FILE, lock, paid: Window(paid), was_listed }
 }
 
-fn renewal(version: usize, set_by: i64, record: LockRecord) -> Arc<Receipt> {
+pub(super) fn renewal(version: usize, set_by: i64, record: LockRecord) -> Arc<Receipt> {
     receipt(version, "", Kind::LockedRenewal(vec![(Serial(set_by), record)]))
 }
 
@@ -49,13 +49,14 @@ async fn set_aside(catalogue: &Catalogue) -> u64 {
 }
 
 /// The paid times of the files that ordinary renewal looks after.
-async fn ordinary_dues(catalogue: &Catalogue) -> Vec<u32> {
+pub(super) async fn ordinary_dues(catalogue: &Catalogue) -> Vec<u32> {
     catalogue.due_totals("lab".into()).await.unwrap().iter().map(|it| it.paid.0).collect()
 }
 
-async fn locked_dues(catalogue: &Catalogue, run: RunId, now: u32) -> Vec<LockRecord> {
+pub(super) async fn locked_dues(catalogue: &Catalogue, run: RunId, now: u32) -> Vec<LockRecord> {
     let intent = Intent::bare(run, Name::of_renewals(&bucket()), Credits::ZERO, SectorId(0));
-    let begun = catalogue.begin_locked_renewal(bucket(), (Window(now), Window(now + 25)), intent);
+    let begun =
+        catalogue.begin_locked_renewal(bucket(), (Window(now), Window(now + 25)), None, intent);
     let Some((version, due)) = begun.await.unwrap() else { return Vec::new() };
     catalogue.withdraw(version).await.unwrap();
     due.iter().map(|it| it.record).collect()

@@ -1,6 +1,7 @@
 //! Whatever both databases must do is one test, which is run on each.
 
 mod charges;
+mod classes;
 mod disks;
 mod doubts;
 mod locks;

@@ -19,7 +19,7 @@ on_both! {
     a_late_seal_does_not_move_a_file_back_to_its_other_copy,
 }
 
-fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
+pub(super) fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
     let files = files.iter().map(|&file| Renewed { version: Serial(file), paid: Window(paid) });
     receipt(version, "", Kind::Renewal(files.collect()))
 }
@@ -67,10 +67,10 @@ async fn a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival(site: Site)
         let spent = catalogue.usage("lab".into()).await.unwrap().spent;
         let intent =
             Intent::bare(run, Name::of_renewals(&bucket()), spent + Credits(spare), SectorId(0));
-        catalogue.begin_renewal(bucket(), Window(due_by), intent).await.unwrap()
+        catalogue.begin_renewal(bucket(), Window(due_by), Tried::default(), intent).await.unwrap()
     };
     let made = |reservation| match reservation {
-        Reservation::Made(version, due) => {
+        Reservation::Made(version, due, _) => {
             (version, Vec::from_iter(due.iter().map(|it| it.version.0)))
         }
         refused => panic!("{refused:?}"),
@@ -87,15 +87,15 @@ async fn a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival(site: Site)
     let (version, files) = made(begin(100, 5).await);
     assert_eq!(files, [1]);
     catalogue.record(renewal(version.0 as usize, &files, 150)).await.unwrap();
-    let unpaid = catalogue.newly_due(bucket(), Window(100)).await.unwrap();
+    let unpaid = catalogue.newly_due(bucket(), Window(100), None).await.unwrap();
     catalogue.mark_lapsed(unpaid).await.unwrap();
-    assert_eq!(catalogue.newly_due(bucket(), Window(100)).await.unwrap(), []);
+    assert_eq!(catalogue.newly_due(bucket(), Window(100), None).await.unwrap(), []);
     assert_eq!(catalogue.buckets_due_by(Window(100)).await.unwrap(), [bucket()]);
     assert_eq!(made(begin(100, 100).await).1, [2]);
 }
 
 async fn due_files_are_found_without_a_scan(site: Site) {
-    let plan = names::plan(&site, DUE, (1, 0, 100, 10)).await;
+    let plan = names::plan(&site, DUE, (1, 0, 100, 0, 0, 10)).await;
     assert!(plan.contains("dues_by_bucket"), "{plan}");
 }
 

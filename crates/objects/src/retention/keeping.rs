@@ -10,6 +10,7 @@ use protocol::{Credits, Window};
 
 use super::Retention;
 use super::renewal::BUCKETS_AT_ONCE;
+use super::sectors::Kept;
 use crate::failure::Failure;
 
 impl Retention {
@@ -17,18 +18,39 @@ impl Retention {
     /// if a rebuild has found another copy of a file.
     pub(crate) async fn keep_paid_files(&self) -> Result<(), Failure> {
         // Each gets one try, since one that is renewed meanwhile stays on the list.
-        let mut after = Serial::default();
+        let (mut after, mut outcome) = (Serial::default(), Ok(()));
         while self.leadership.is_leader() {
-            let (versions, dues): (Vec<_>, Vec<_>) =
+            let (mut versions, dues): (Vec<_>, Vec<_>) =
                 self.catalogue.undone_files(after).await?.into_iter().unzip();
             let Some(&last) = versions.last() else { break };
             after = last;
             let goals = dues.into_iter().flatten().map(|(file, has_lapsed)| {
                 (file, if has_lapsed { self.schedule.grace_until(file.paid) } else { file.paid })
             });
-            let files = self.keep_files(goals.collect()).await?.len();
+            let kept = self.keep_files(goals.collect()).await?;
+            versions.retain(|version| !kept.failures.contains_key(version));
+            let files = kept.files.len();
             self.catalogue.mark_redone(versions).await?;
             tracing::info!(files, "saw to it that files last as long as they are paid for");
+            outcome = outcome.and(kept.outcome());
+        }
+        outcome
+    }
+
+    /// Goes on with the catalogue's one [review](catalogue::Catalogue::review). While there is a gap,
+    /// older versions may still be recorded, and another job keeps every sector.
+    pub(crate) async fn review_files(&self) -> Result<(), Failure> {
+        let mut after = self.catalogue.reviewed_through().await?;
+        let doubted_before = self.statements.read().await?.doubted_before;
+        while self.leadership.is_leader()
+            && self.catalogue.incomplete().is_none()
+            && let Some(page) = self.catalogue.review(after, doubted_before).await?
+        {
+            for version in page.healed {
+                tracing::warn!(%version, "no job was renewing this version, and one does now");
+            }
+            after = page.through;
+            self.catalogue.mark_reviewed(after).await?;
         }
         Ok(())
     }
@@ -65,8 +87,8 @@ impl Retention {
                     break;
                 }
                 let ending = files.into_iter().filter(|&(_, ends)| ends <= overdue_by);
-                let goals = ending.map(|(file, _)| (file, self.schedule.renewed(file.paid, now)));
-                outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
+                let kept = self.keep_for_a_renewal(ending.map(|(file, _)| file).collect(), now);
+                outcome = outcome.and(kept.await.and_then(Kept::outcome));
             }
         }
         outcome
@@ -82,7 +104,7 @@ impl Retention {
             let files = self.catalogue.doubted_files_ending_by(due_by, after).await?;
             let Some(&last) = files.last() else { break };
             let goals = files.into_iter().map(|file| (file, self.schedule.renewed(due_by, now)));
-            outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
+            outcome = outcome.and(self.keep_files(goals.collect()).await.and_then(Kept::outcome));
             after = Some(last);
         }
         outcome

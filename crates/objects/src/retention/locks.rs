@@ -17,6 +17,7 @@ use tenants::Authority;
 
 use super::Retention;
 use super::renewal::BUCKETS_AT_ONCE;
+use super::sectors::{Goal, Kept};
 use crate::failure::Failure;
 use crate::writes::{Contention, Write};
 
@@ -79,8 +80,9 @@ impl Retention {
         if !releases && version.ends <= soon {
             self.accounts.check_credit(&name.bucket.tenant, set_aside).await?;
             let goal = (Due { version: file, price, paid }, soon.after(1));
-            if self.keep_files(vec![goal]).await?.is_empty() {
-                return Err(Failure::Contended);
+            let kept = self.keep_files(vec![goal]).await?;
+            if kept.files.is_empty() {
+                return kept.outcome().and(Err(Failure::Contended));
             }
         }
 
@@ -103,41 +105,41 @@ impl Retention {
 
     async fn renew_locks_in(&self, bucket: Bucket, now: Window) -> Result<(), Failure> {
         let (name, times) = (Name::of_renewals(&bucket), (now, self.schedule.due_by(now)));
+        let (mut after, mut outcome) = (None, Ok(()));
         loop {
             // A tenant that fills its own queue must not keep its locks from being renewed.
             let place = self.writes.permit("")?;
             let intent = Intent::bare(self.run, name.clone(), Credits::ZERO, self.recovery.floor());
-            let begun = self.catalogue.begin_locked_renewal(bucket.clone(), times, intent).await?;
-            let Some((version, files)) = begun else { return Ok(()) };
-            let renewed = Box::pin(self.renew_locks((name.clone(), version), &files, now)).await;
-            if !matches!(renewed, Ok(true)) {
+            let begun = self.catalogue.begin_locked_renewal(bucket.clone(), times, after, intent);
+            let Some((version, files)) = begun.await? else { return outcome };
+            let renew = async {
+                let kept = self
+                    .keep_for_a_renewal(files.iter().map(LockedDue::due).collect(), now)
+                    .await?;
+                let charged = self.charge_for_locks((name.clone(), version), &files, &kept.files);
+                Ok::<_, Failure>((charged.await?, kept))
+            };
+            let renewed = Box::pin(renew).await;
+            if !matches!(renewed, Ok((true, _))) {
                 self.writes.withdraw(version, place).await;
             }
-            // Versions that seem to have ended, and cannot be forgotten yet, would come up again.
-            if !renewed? && !files.is_empty() {
-                return Ok(());
-            }
+            outcome = outcome.and(renewed?.1.outcome());
+            after = files.last().map(LockedDue::due).or(after);
         }
     }
 
-    /// Renews the sectors, and then saves the entry that charges for them, if any version lasts.
-    async fn renew_locks(
+    /// Saves the entry that charges for those of the `files` that are `kept`. Says whether any is.
+    async fn charge_for_locks(
         &self,
         (name, version): (Name, Serial),
         files: &[LockedDue],
-        now: Window,
+        kept: &[Goal],
     ) -> Result<bool, Failure> {
-        let goals = files.iter().map(
-            |&LockedDue { record: LockRecord { file, paid, .. }, price, .. }| {
-                (Due { version: file, price, paid }, self.schedule.renewed(paid, now))
-            },
-        );
-        let kept = self.keep_files(goals.collect()).await?;
         if kept.is_empty() {
             return Ok(false);
         }
         let charge: Credits = kept.iter().map(|(file, _)| file.price).sum();
-        let paid = BTreeMap::from_iter(kept.into_iter().map(|(file, paid)| (file.version, paid)));
+        let paid = BTreeMap::from_iter(kept.iter().map(|&(file, paid)| (file.version, paid)));
         let records = files.iter().filter_map(|it| {
             Some((it.set_by, LockRecord { paid: *paid.get(&it.record.file)?, ..it.record }))
         });
@@ -160,8 +162,8 @@ impl Retention {
                 let files =
                     self.catalogue.locks_ending_by(bucket.clone(), overdue_by, after).await?;
                 let Some(&last) = files.last() else { break };
-                let goals = files.into_iter().map(|it| (it, self.schedule.renewed(it.paid, now)));
-                outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
+                outcome =
+                    outcome.and(self.keep_for_a_renewal(files, now).await.and_then(Kept::outcome));
                 after = Some(last);
             }
         }

@@ -7,6 +7,7 @@ mod locks;
 mod refresh;
 mod renewal;
 mod rescue;
+mod sectors;
 mod sweep;
 
 use std::sync::{Arc, Mutex};

@@ -10,37 +10,32 @@
 //!
 //! [`Schedule`]: metadata::schedule::Schedule
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalogue::{Due, Intent, Reservation, Term};
-use futures::{StreamExt, TryStreamExt, stream};
+use catalogue::{Intent, Reservation, Tried};
+use futures::{StreamExt, stream};
 use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, Renewed, now_ms};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::{Credits, SectorId, Window};
+use protocol::{Credits, Window};
 use tokio::time::timeout;
 
 use super::Retention;
-use crate::expiry::{Ends, SECTORS_AT_ONCE, first_end};
+use super::sectors::Goal;
 use crate::failure::Failure;
 
 pub(super) const BUCKETS_AT_ONCE: usize = 16;
-const FILES_AT_ONCE: usize = 256;
 /// How long a request waits for the renewal that it began. That goes on after the answer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What renewals have brought in and cost.
 pub(super) struct RenewalMetrics {
     pub(super) charged: Counter,
-    paid: Counter,
+    pub(super) paid: Counter,
     lapsed: Counter,
 }
-
-/// A file, and the window until which its sectors are to be kept.
-type Goal = (Due, Window);
 
 impl Retention {
     /// Renews every file that is due, unless its bucket has renewal off.
@@ -117,39 +112,40 @@ impl Retention {
 
     /// Renews as many of the files that are due as the tenant can pay for, and fails if any is left.
     async fn renew_bucket(self: &Arc<Self>, bucket: &Bucket, now: Window) -> Result<(), Failure> {
+        let (mut tried, mut outcome) = (Tried::default(), Ok(()));
         loop {
             let place = self.writes.permit(&bucket.tenant)?;
             let credit = self.roster.now()?.credit_of(&bucket.tenant);
             let intent =
                 Intent::bare(self.run, Name::of_renewals(bucket), credit, self.recovery.floor());
             let due_by = self.schedule.due_by(now);
-            match self.catalogue.begin_renewal(bucket.clone(), due_by, intent).await? {
-                Reservation::Made(version, files) => {
-                    let renewed = Box::pin(self.renew(bucket, version, files, now)).await;
-                    if !matches!(renewed, Ok(true)) {
+            match self.catalogue.begin_renewal(bucket.clone(), due_by, tried, intent).await? {
+                Reservation::Made(version, files, further) => {
+                    let renew = async {
+                        let kept = self.keep_for_a_renewal(files, now).await?;
+                        Ok::<_, Failure>((self.charge(bucket, version, &kept.files).await?, kept))
+                    };
+                    let renewed = Box::pin(renew).await;
+                    if !matches!(renewed, Ok((true, _))) {
                         self.writes.withdraw(version, place).await;
                     }
-                    renewed?;
+                    (tried, outcome) = (further, outcome.and(renewed?.1.outcome()));
                 }
-                Reservation::NothingDue => return Ok(()),
-                Reservation::TooLittleCredit => return Err(Failure::TooLittleCredit),
+                Reservation::NothingDue => return outcome,
+                Reservation::TooLittleCredit => return outcome.and(Err(Failure::TooLittleCredit)),
                 Reservation::Contended => return Err(Failure::Contended),
                 Reservation::Incomplete => return Err(Failure::Incomplete),
             }
         }
     }
 
-    /// Renews the files' sectors, and then saves the entry that charges for them. Says whether
-    /// there was any to save, since the files may all have ended.
-    async fn renew(
+    /// Saves the entry that charges for files whose sectors are renewed. Says whether there was any.
+    async fn charge(
         &self,
         bucket: &Bucket,
         version: Serial,
-        files: Vec<Due>,
-        now: Window,
+        kept: &[Goal],
     ) -> Result<bool, Failure> {
-        let goals = files.into_iter().map(|file| (file, self.schedule.renewed(file.paid, now)));
-        let kept = self.keep_files(goals.collect()).await?;
         if kept.is_empty() {
             return Ok(false);
         }
@@ -171,57 +167,18 @@ impl Retention {
         now: Window,
         why: &Failure,
     ) -> Result<(), Failure> {
+        let (due_by, mut after, mut outcome) = (self.schedule.due_by(now), None, Ok(()));
         loop {
-            let files = self.catalogue.newly_due(bucket.clone(), self.schedule.due_by(now)).await?;
-            if files.is_empty() {
-                return Ok(());
-            }
+            let files = self.catalogue.newly_due(bucket.clone(), due_by, after).await?;
+            let Some(&last) = files.last() else { return outcome };
             let goals = files.iter().map(|&file| (file, self.schedule.grace_until(file.paid)));
-            let kept = self.keep_files(goals.collect()).await?.len();
-            self.catalogue.mark_lapsed(files).await?;
-            self.renewals.lapsed.inc_by(kept as u64);
-            let Bucket { tenant, name } = bucket;
-            tracing::warn!(tenant, bucket = name, files = kept, %why, "files are due and not renewed");
+            let kept = self.keep_files(goals.collect()).await?;
+            self.catalogue.mark_lapsed(kept.files.iter().map(|&(file, _)| file).collect()).await?;
+            let (Bucket { tenant, name }, files) = (bucket, kept.files.len());
+            self.renewals.lapsed.inc_by(files as u64);
+            tracing::warn!(tenant, bucket = name, files, %why, "files are due and not renewed");
+            (after, outcome) = (Some(last), outcome.and(kept.outcome()));
         }
-    }
-
-    /// Has the ledger keep every sector of each file until the file's window. Those that have ended
-    /// leave the catalogue, and the rest are returned.
-    pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Vec<Goal>, Failure> {
-        let known = &Ends::default();
-        let survey = stream::iter(goals).map(|goal| async move {
-            Ok::<_, Failure>((goal, self.expiry.sector_ends(goal.0.version, known).await?))
-        });
-        let surveyed: Vec<_> = survey.buffered(SECTORS_AT_ONCE).try_collect().await?;
-
-        let (mut kept, mut terms, mut short) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for ((file, until), sectors) in surveyed {
-            let Some(sectors) = sectors else {
-                self.expiry.end_term(file.version).await?;
-                continue;
-            };
-            for (&sector, _) in sectors.iter().filter(|(_, ends)| **ends < until) {
-                let latest = short.entry(sector).or_insert(until);
-                *latest = until.max(*latest);
-            }
-            let ends = first_end(&sectors).max(until);
-            terms.push(Term { version: file.version, ends });
-            kept.push((file, until));
-        }
-
-        let renewals = stream::iter(short).map(|(sector, ends)| self.renew_sector(sector, ends));
-        // One sector that cannot be renewed must not stop the rest.
-        let renewals: Vec<_> = renewals.buffer_unordered(SECTORS_AT_ONCE).collect().await;
-        renewals.into_iter().collect::<Result<(), _>>()?;
-        let notes = stream::iter(terms).map(|term| self.catalogue.extend_term(term));
-        notes.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        Ok(kept)
-    }
-
-    pub(super) async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {
-        let failed = |error| Failure::Gateway(format!("cannot renew sector {sector}: {error}"));
-        self.renewals.paid.inc_by(self.network.renew(sector, ends).await.map_err(failed)?.0);
-        Ok(())
     }
 }
 

@@ -1,0 +1,94 @@
+//! Renewals that meet a file or a sector which cannot be renewed.
+
+use metadata::File;
+use metadata::lock::Lock;
+use protocol::{Claim, Window};
+
+use super::*;
+
+pub(super) async fn claim_of(store: &Store, key: &str) -> Claim {
+    store.reads.version(&fixtures::bucket().key(key), None).await.unwrap().unwrap().claim
+}
+
+/// Goes on to a window in which all that was saved is due, and not overdue. Returns the last window
+/// of the sectors so far.
+pub(super) fn make_due(standin: &StandIn) -> Window {
+    standin.change(|world| {
+        world.sectors.values_mut().for_each(|it| it.open = false);
+        world.window = Window(standin.genesis.profile.term_windows / 5 * 4);
+    });
+    standin.world.borrow().sectors.values().map(|it| it.ends).max().unwrap()
+}
+
+pub(super) async fn until(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(60), wait).await.is_ok(), "never: {what}");
+}
+
+/// Two files have a sector each, and `spoil` is given that of the one which is renewed first.
+async fn assert_the_other_is_renewed(
+    lock: Lock,
+    spoil: impl AsyncFnOnce(&StandIn, &Path, SectorId),
+) {
+    let (standin, folder) = start(3).await;
+    let (home, mut sectors) = (folder.path().join("gateway"), Vec::new());
+    let (mut spent, mut price) = (Credits::ZERO, Credits::ZERO);
+    for key in ["bad", "good"] {
+        run(&standin, &home, async |store| {
+            if sectors.is_empty() {
+                write(store, "", Kind::Bucket, None).await;
+            }
+            let file = File { size_bytes: 10, lock, ..File::default() };
+            write(store, key, Kind::File(file), Some(b"some bytes")).await;
+            let claim = claim_of(store, key).await;
+            sectors.push(claim.record.place.sector);
+            price = metadata::Metadata::of(&claim.entry.label).unwrap().rent.unwrap().renewal_price;
+            spent = contents(store, &[]).await.1;
+        })
+        .await;
+    }
+    spoil(&standin, &home, sectors[0]).await;
+    let first_end = make_due(&standin);
+    run(&standin, &home, async |store| {
+        until("a charge", async || contents(store, &[]).await.1 > spent).await;
+        let has_its_turn = async || {
+            let outcome = store.retention.renew_on_request(fixtures::bucket()).await;
+            !matches!(outcome, Err(Failure::Busy))
+        };
+        until("the end of the pass", has_its_turn).await;
+        assert_eq!(contents(store, &[]).await.1, spent + price);
+        assert!(standin.world.borrow().sectors[&sectors[1]].ends > first_end);
+    })
+    .await;
+}
+
+async fn refuse_renewal(standin: &StandIn, _: &Path, sector: SectorId) {
+    standin.change(|world| _ = world.unrenewable.insert(sector));
+}
+
+#[tokio::test]
+async fn a_sector_that_cannot_be_renewed_stops_no_other_files_charge() {
+    assert_the_other_is_renewed(Lock::default(), refuse_renewal).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_stop_that_of_another_locked_file() {
+    assert_the_other_is_renewed(Lock { legal_hold: true, ..Lock::default() }, refuse_renewal).await;
+}
+
+#[tokio::test]
+async fn an_ended_file_whose_duplicate_cannot_be_read_holds_up_no_renewal() {
+    assert_the_other_is_renewed(Lock::default(), async |standin, home, sector| {
+        standin.change(|world| _ = world.keep_again(sector));
+        run(standin, home, async |_| ()).await;
+        standin.change(|world| {
+            world.forgotten.insert(sector);
+            (world.forgets_batches, world.withheld_lists) = (true, Some(0));
+        });
+    })
+    .await;
+}
