@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use proof::{Batch, DataRoot};
 use protocol::SectorId;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::Connection;
 use serde::de::DeserializeOwned;
 
 use super::RecoverError;
@@ -17,7 +17,7 @@ const SCHEMA: &str = "
     PRAGMA synchronous = OFF;
     PRAGMA temp_store = FILE;
     PRAGMA cache_size = -16384;
-    CREATE TABLE batches (hash BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+    CREATE TABLE batches (hash BLOB, value BLOB, PRIMARY KEY (hash, value)) WITHOUT ROWID;
     CREATE TABLE listings (hash BLOB PRIMARY KEY, value BLOB NOT NULL);";
 const LOCATE: &str = "SELECT value FROM batches WHERE hash = ?1";
 
@@ -31,7 +31,7 @@ impl BatchIndex {
     pub(crate) async fn add(&self, locations: Vec<Location>) -> Result<(), RecoverError> {
         self.with(move |db| {
             let transaction = db.transaction()?;
-            let sql = "INSERT OR REPLACE INTO batches VALUES (?1, ?2)";
+            let sql = "INSERT OR IGNORE INTO batches VALUES (?1, ?2)";
             for location @ (_, _, batch) in &locations {
                 transaction
                     .prepare_cached(sql)?
@@ -42,7 +42,8 @@ impl BatchIndex {
         .await
     }
 
-    pub(crate) async fn locate(&self, hash: DataRoot) -> Result<Option<Location>, RecoverError> {
+    /// Every place in which it has been seen.
+    pub(crate) async fn locate(&self, hash: DataRoot) -> Result<Vec<Location>, RecoverError> {
         self.get(LOCATE, hash).await
     }
 
@@ -58,16 +59,17 @@ impl BatchIndex {
     }
 
     pub(crate) async fn listing(&self, root: DataRoot) -> Result<Option<Vec<Batch>>, RecoverError> {
-        self.get("SELECT value FROM listings WHERE hash = ?1", root).await
+        Ok(self.get("SELECT value FROM listings WHERE hash = ?1", root).await?.pop())
     }
 
     async fn get<T: DeserializeOwned + serde::Serialize>(
         &self,
         sql: &'static str,
         hash: DataRoot,
-    ) -> Result<Option<T>, RecoverError> {
-        let read = move |db: &mut Connection| value(db, sql, hash);
-        let decoded = self.with(read).await?.map(|bytes| codec::decode(&bytes)).transpose();
+    ) -> Result<Vec<T>, RecoverError> {
+        let read = move |db: &mut Connection| values(db, sql, hash);
+        let decoded: Result<_, _> =
+            self.with(read).await?.iter().map(|it| codec::decode(it)).collect();
         decoded.map_err(|error| RecoverError::Scratch(error.to_string()))
     }
 
@@ -89,8 +91,8 @@ impl BatchIndex {
     }
 }
 
-fn value(db: &Connection, sql: &str, hash: DataRoot) -> rusqlite::Result<Option<Vec<u8>>> {
-    db.prepare_cached(sql)?.query_row((hash.0,), |row| row.get(0)).optional()
+fn values(db: &Connection, sql: &str, hash: DataRoot) -> rusqlite::Result<Vec<Vec<u8>>> {
+    db.prepare_cached(sql)?.query_map((hash.0,), |row| row.get(0))?.collect()
 }
 
 #[cfg(test)]
@@ -123,7 +125,7 @@ mod tests {
             index.add(locations).await.unwrap();
         }
         for wanted in (0..1_000_000).step_by(997).map(location) {
-            assert_eq!(index.locate(wanted.2.hash).await.unwrap(), Some(wanted));
+            assert_eq!(index.locate(wanted.2.hash).await.unwrap(), [wanted]);
         }
         let size = |db: &mut Connection| {
             db.query_row(

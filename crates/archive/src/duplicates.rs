@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use proof::DataRoot;
-use protocol::{Certified, LaneId, Place, Saved};
+use protocol::{Certified, LaneId, Place, Saved, SeatInfo, SectorInfo};
 
 use super::survey::{FoundBatch, Survey};
 use super::{Archive, Floors, RecoverError};
@@ -16,6 +16,30 @@ pub type Duplicate = (DataRoot, LaneId);
 
 pub(crate) type NoteDuplicates =
     Box<dyn Fn(Vec<Duplicate>) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// How likely the ledger makes it that a segment can be read, from worst to best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Soundness {
+    /// No replica has it.
+    Lost,
+    /// All those that have it failed their latest challenge.
+    Failing,
+    /// One that has it passed.
+    Passing,
+}
+
+impl Soundness {
+    /// That of one of a sector's segments.
+    pub fn of(sector: &SectorInfo, segment: u32) -> Self {
+        let has_it =
+            |it: &&SeatInfo| !it.unreadable.contains(segment) && !it.placeholders.contains(segment);
+        match sector.holders().filter(has_it).map(|holder| holder.passing).max() {
+            None => Self::Lost,
+            Some(false) => Self::Failing,
+            Some(true) => Self::Passing,
+        }
+    }
+}
 
 impl Archive {
     /// From now on a batch goes to a further lane only once `note` has finished.

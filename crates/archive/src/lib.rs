@@ -37,7 +37,7 @@ use self::batch::Keys;
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
-pub use self::duplicates::Duplicate;
+pub use self::duplicates::{Duplicate, Soundness};
 use self::metrics::Metrics;
 pub use self::planner::Holdup;
 pub use self::recover::{Floors, OpenSectors, RecoverError, Recovery};

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{NoAnswer, ReadError};
-use futures::{StreamExt, stream};
-use proof::{Batch, CHUNK_BYTES, DataTree, RangeDigest};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeDigest};
 use protocol::{
     Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
 };
@@ -64,6 +65,8 @@ pub struct Floors {
 
 type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
 
+type Recorded = Box<dyn Fn(DataRoot, Vec<u64>) -> BoxFuture<'static, Vec<u64>> + Send + Sync>;
+
 /// Calls [`Archive::open_sectors`], which a gateway that is catching up has not done yet.
 pub type OpenSectors = Box<dyn Fn() + Send + Sync>;
 
@@ -71,6 +74,7 @@ pub type OpenSectors = Box<dyn Fn() + Send + Sync>;
 struct Home<'a> {
     archive: &'a Archive,
     survey: &'a Survey,
+    recorded: &'a Recorded,
     found: FoundBatch,
     certification: Certification,
     tree: DataTree,
@@ -83,6 +87,7 @@ type Entries = Vec<Result<Receipt, RecoverError>>;
 pub struct Recovery {
     archive: Archive,
     survey: Survey,
+    recorded: Recorded,
 }
 
 impl Recovery {
@@ -90,7 +95,23 @@ impl Recovery {
     /// is found nowhere else is taken to be no file, where otherwise it would be an error.
     pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
         let survey = Survey::new(archive.clone(), lost, floors);
-        Self { archive: archive.clone(), survey }
+        Self {
+            archive: archive.clone(),
+            survey,
+            recorded: Box::new(|_, _| async { Vec::new() }.boxed()),
+        }
+    }
+
+    /// Has it leave out the entries that the caller has. `recorded` is given a batch and versions
+    /// whose records are in it, and returns those that it has from a batch with that hash.
+    pub fn skipping<F: Future<Output = Vec<u64>> + Send + 'static>(
+        self,
+        recorded: impl Fn(DataRoot, Vec<u64>) -> F + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            recorded: Box::new(move |batch, versions| recorded(batch, versions).boxed()),
+            ..self
+        }
     }
 
     /// Has it save a batch again in a fresh lane, if nobody has a certificate for it.
@@ -152,7 +173,7 @@ impl Recovery {
         found: FoundBatch,
         bytes: Option<Bytes>,
     ) -> Result<Entries, RecoverError> {
-        let Self { archive, survey, .. } = self;
+        let Self { archive, survey, recorded } = self;
         let directory = &archive.0.keys.directory;
         let read = async |chunks| archive.0.reader.chunks(&found.span(chunks)).await;
         // Most bytes are in large files' segments, and one chunk shows that those have no entries.
@@ -169,11 +190,22 @@ impl Recovery {
         if !directory.has_records(&bytes) {
             return Ok(Vec::new());
         }
+        let mut records = directory.read(&bytes).ok_or(found.malformed())?;
+        let version_of = |record: &Record| match record {
+            Record::Entry(entry) => Some(entry.label.version),
+            Record::Spilled(..) => None,
+        };
+        let versions = records.iter().filter_map(|(record, _)| version_of(record)).collect();
+        let known = recorded(found.batch.hash, versions).await;
+        records.retain(|(record, _)| version_of(record).is_none_or(|it| !known.contains(&it)));
+        if records.is_empty() {
+            return Ok(Vec::new());
+        }
         let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
         let certification = survey.certify(&found).await?;
-        let home = Home { archive, survey, found, certification, tree };
+        let home = Home { archive, survey, recorded, found, certification, tree };
         let mut receipts = Vec::new();
-        for (record, filed) in directory.read(&bytes).ok_or(home.found.malformed())? {
+        for (record, filed) in records {
             let edges = filed.edges(&bytes, &home.tree);
             let proof = edges.placed(home.found.batch.hash, home.certification.0.clone());
             receipts.extend(home.receipt(record, proof).await.transpose());
@@ -195,6 +227,11 @@ impl Home<'_> {
                 None => return Ok(None),
             },
         };
+        if spill.is_some()
+            && !(self.recorded)(proof.batch, vec![entry.label.version]).await.is_empty()
+        {
+            return Ok(None);
+        }
         let mut claim = Claim { entry, spill, record: proof, pieces: Vec::new() };
         let pieces: Vec<_> = claim.parts().flat_map(|part| part.pieces.clone()).collect();
         let (home, certificate) = &self.certification;

@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 use super::batch::BatchStatus;
 use super::batch_index::BatchIndex;
 use super::sealed::SealedPrefix;
-use super::{Archive, Duplicate, Floors, OpenSectors, RecoverError};
+use super::{Archive, Duplicate, Floors, OpenSectors, RecoverError, Soundness};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const SECTORS_AT_ONCE: usize = 32;
@@ -47,6 +47,8 @@ pub(crate) struct Survey {
 struct Listing {
     id: SectorId,
     is_open: bool,
+    /// That of each of its segments.
+    soundness: Vec<Soundness>,
     sealed: Option<Arc<SealedPrefix>>,
     /// The batches of each of its segments, once they have been asked for.
     batches: Vec<OnceCell<Result<Arc<[Batch]>, RecoverError>>>,
@@ -124,14 +126,36 @@ impl Survey {
         }
     }
 
-    /// Where a batch is saved, or `None` if it is nowhere from `floor` on.
+    /// Where a batch is saved, or `None` if it is nowhere from `floor` on. If that place is not sound,
+    /// the sectors that are being read back are searched for a duplicate that is.
     pub(crate) async fn find(
         &self,
         hash: &DataRoot,
         is_known_full: bool,
         floor: SectorId,
     ) -> Result<Option<FoundBatch>, RecoverError> {
-        if let Some(found) = self.known(hash).await? {
+        match self.search(hash, is_known_full, floor, Soundness::Lost).await? {
+            Some(found) if found.soundness() < Soundness::Passing => {
+                let floor = floor.max(self.floors.spills);
+                match self.search(hash, is_known_full, floor, Soundness::Passing).await {
+                    Err(error) if error.is_general() => Err(error),
+                    _ => self.known(hash).await,
+                }
+            }
+            found => Ok(found),
+        }
+    }
+
+    /// Looks until it knows of a place that is at least so sound.
+    async fn search(
+        &self,
+        hash: &DataRoot,
+        is_known_full: bool,
+        floor: SectorId,
+        least: Soundness,
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        let will_do = |found: &FoundBatch| found.soundness() >= least;
+        if let Some(found) = self.known(hash).await?.filter(will_do) {
             return Ok(Some(found));
         }
         let mut rest = self.rest[usize::from(is_known_full)].lock().await;
@@ -140,7 +164,7 @@ impl Survey {
             (*sectors, *listed_from) = (self.list_from(floor).await?, Some(floor));
         }
         loop {
-            if let Some(found) = self.known(hash).await? {
+            if let Some(found) = self.known(hash).await?.filter(will_do) {
                 return Ok(Some(found));
             } else if sectors.last() < Some(&floor) {
                 return failure.clone().map_or(Ok(None), Err);
@@ -152,14 +176,29 @@ impl Survey {
         }
     }
 
+    /// The soundest of the places in which a batch has been seen.
     async fn known(&self, hash: &DataRoot) -> Result<Option<FoundBatch>, RecoverError> {
-        let Some((id, index, batch)) = self.index.locate(*hash).await? else { return Ok(None) };
-        match self.look(id).await? {
-            // These verifiers are behind those who listed the batch.
-            Some(sector) if sector.batches.len() <= index as usize => Err(NoAnswer::Timeout.into()),
-            Some(sector) => Ok(Some(FoundBatch { segment: Found { sector, index }, batch })),
-            None => Ok(None),
+        let (mut places, mut failure) = (Vec::new(), None);
+        for (id, index, batch) in self.index.locate(*hash).await? {
+            match self.look(id).await {
+                // These verifiers are behind those who listed the batch.
+                Ok(Some(sector)) if sector.batches.len() <= index as usize => {
+                    return Err(NoAnswer::Timeout.into());
+                }
+                Ok(Some(sector)) => {
+                    places.push(FoundBatch { segment: Found { sector, index }, batch })
+                }
+                Ok(None) => {}
+                Err(error) if error.is_general() => return Err(error),
+                Err(error) => failure = Some(error),
+            }
         }
+        places
+            .into_iter()
+            .max_by_key(FoundBatch::soundness)
+            .map(Ok)
+            .or(failure.map(Err))
+            .transpose()
     }
 
     /// Learns what these sectors hold, and returns a reason if some of it may have been missed.
@@ -221,7 +260,9 @@ impl Survey {
         let count = (info.segments as usize).max(sealed.as_ref().map_or(0, |it| it.roots.len()));
         let (batches, stranded) = (vec![OnceCell::new(); count], vec![OnceCell::new(); count]);
         let lacks_shares = vec![OnceCell::new(); count];
-        Ok(Listing { id, is_open: info.open, sealed, batches, stranded, lacks_shares })
+        let best = if self.lost.contains(&id) { Soundness::Failing } else { Soundness::Passing };
+        let soundness = (0..count as u32).map(|it| Soundness::of(&info, it).min(best)).collect();
+        Ok(Listing { id, is_open: info.open, soundness, sealed, batches, stranded, lacks_shares })
     }
 
     /// The batches of a segment, in order.
@@ -386,6 +427,10 @@ impl Found {
 }
 
 impl FoundBatch {
+    fn soundness(&self) -> Soundness {
+        self.segment.sector.soundness[self.segment.index as usize]
+    }
+
     pub(crate) fn span(&self, chunks: Range<u32>) -> Span {
         let (sector, index) = self.segment.position();
         Span { sector, index, batch: self.batch, chunks }

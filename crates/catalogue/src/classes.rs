@@ -80,7 +80,9 @@ pub(crate) fn enter(db: Db, files: &[Standing]) -> Result<()> {
                    ends = excluded.ends
                RETURNING version, paid";
     let rows = classed().map(|(Standing { term, rent, .. }, (bucket, lapsed))| {
-        (term.version.0, bucket, rent.renewal_price.0, rent.paid.0, lapsed, term.ends.0)
+        // This copy may have been renewed for its neighbours, and the file's other places not.
+        let ends = term.ends.min(rent.paid);
+        (term.version.0, bucket, rent.renewal_price.0, rent.paid.0, lapsed, ends.0)
     });
     let paid = all_rows(db, sql, rows, |row| Ok((row.get(0)?, row.get(1)?)))?;
     let (paid, mut totals) = (BTreeMap::<i64, Window>::from_iter(paid), BTreeMap::new());

@@ -169,9 +169,14 @@ pub(crate) fn extend(db: Db, version: Serial, paid: Window) -> Result<()> {
     add_to_totals(db, version)
 }
 
-/// Notes how long a file is known to last, if it is listed.
+/// Notes how long a file is known to last in all its places, if it is listed.
 pub(crate) fn set_end(db: Db, Term { version, ends }: Term) -> Result<()> {
     run(db, "UPDATE dues SET ends = ?2 WHERE version = ?1", (version.0, ends.0))
+}
+
+/// One copy's end can only make that sooner.
+pub(crate) fn limit_end(db: Db, Term { version, ends }: Term) -> Result<()> {
+    run(db, "UPDATE dues SET ends = ?2 WHERE version = ?1 AND ends > ?2", (version.0, ends.0))
 }
 
 /// Has a listed file's sectors renewed, if it is paid for beyond its end.

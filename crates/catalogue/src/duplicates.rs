@@ -1,14 +1,16 @@
 //! The lanes that may have kept each batch that was sent to more than one, or that was read back. A
 //! version is not forgotten while a rebuild could find it there, so that no copy outlives its tombstone.
+//! A receipt may name any of them, so they are all renewed with their files.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use metadata::names::Serial;
 use proof::DataRoot;
-use protocol::{LaneId, Receipt, SectorId, Window};
+use protocol::{Claim, LaneId, Receipt, SectorId, Window};
 
-use super::sql::{Db, Row, all, exists, run};
-use super::{Catalogue, Result, record};
+use super::sql::{Db, all, all_rows, run};
+use super::{Catalogue, Result, record, terms, versions};
 
 const SECTORS_PER_SWEEP: i64 = 4096;
 
@@ -26,21 +28,32 @@ impl Catalogue {
         self.db.write_soon(write).await
     }
 
-    /// Whether any of these batches may be in another sector than the one beside it.
-    pub async fn any_is_duplicated(&self, batches: Vec<(DataRoot, SectorId)>) -> Result<bool> {
-        let sql = "SELECT 1 FROM duplicates WHERE hash = ?1 AND sector <> ?2 LIMIT 1";
-        let read = move |db: Db| {
-            batches.iter().try_fold(false, |found, (hash, sector)| {
-                Ok(found || exists(db, sql, (&hash.0[..], sector.0))?)
-            })
-        };
-        self.db.read(read).await
+    /// The lanes that are noted for each of these batches.
+    pub async fn places_of(
+        &self,
+        batches: Vec<DataRoot>,
+    ) -> Result<HashMap<DataRoot, Vec<LaneId>>> {
+        self.db.read(move |db| places_of(db, &batches)).await
     }
 
-    pub async fn lanes_of_duplicate(&self, hash: DataRoot) -> Result<Vec<LaneId>> {
-        let sql = "SELECT sector, segment FROM duplicates WHERE hash = ?1";
-        let lane = |row: &Row| Ok(LaneId { sector: SectorId(row.get(0)?), segment: row.get(1)? });
-        self.db.read(move |db| all(db, sql, (&hash.0[..],), lane)).await
+    /// Every lane that any receipt for a version may name, outside the sectors that it rests on.
+    pub async fn other_places(&self, version: Serial) -> Result<HashSet<LaneId>> {
+        let read =
+            move |db: Db| versions::claim(db, version)?.map(|it| other_places(db, &it)).transpose();
+        Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
+    /// Those of these versions that have been recorded from a batch with this hash. An entry that is
+    /// saved again keeps its version, and is in another batch.
+    pub async fn recorded_from(&self, batch: DataRoot, versions: Vec<u64>) -> Result<Vec<u64>> {
+        let sql = "SELECT version, claim FROM claims WHERE version IN ({rows})
+                   UNION ALL SELECT version, claim FROM copies WHERE version IN ({rows})";
+        let read = move |db: Db| {
+            all_rows(db, sql, versions.iter().map(|&version| (version,)), |row| {
+                Ok((row.decode::<Claim>(1)?.record.batch == batch).then_some(row.get::<u64>(0)?))
+            })
+        };
+        Ok(self.db.read(read).await?.into_iter().flatten().collect())
     }
 
     /// Adds to a version's [copies](Catalogue::copies_of). It needs only the certificates that are new.
@@ -73,4 +86,33 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// The batch and the lane of each of a claim's pieces, and last those of its record.
+pub fn batches_of(claim: &Claim) -> Vec<(DataRoot, LaneId)> {
+    let pieces = claim.placed_pieces().map(|piece| (piece.batch, &piece.proof.place));
+    let all = pieces.chain([(claim.record.batch, &claim.record.place)]);
+    all.map(|(hash, place)| (hash, LaneId { sector: place.sector, segment: place.index })).collect()
+}
+
+fn places_of(db: Db, batches: &[DataRoot]) -> Result<HashMap<DataRoot, Vec<LaneId>>> {
+    let by_bytes: HashMap<_, _> = batches.iter().map(|hash| (&hash.0[..], *hash)).collect();
+    let mut places = HashMap::<_, Vec<_>>::new();
+    let sql = "SELECT hash, sector, segment FROM duplicates WHERE hash IN ({rows})";
+    all_rows(db, sql, by_bytes.keys().map(|&hash| (hash,)), |row| {
+        let lane = LaneId { sector: SectorId(row.get(1)?), segment: row.get(2)? };
+        let hash = by_bytes.get(&row.get::<Vec<u8>>(0)?[..]);
+        Ok(hash.map(|hash| places.entry(*hash).or_default().push(lane)))
+    })?;
+    Ok(places)
+}
+
+pub(crate) fn other_places(db: Db, claim: &Claim) -> Result<HashSet<LaneId>> {
+    let copies = terms::copies(db, Serial(claim.entry.label.version.cast_signed()))?;
+    let (batches, mut lanes): (Vec<_>, HashSet<_>) =
+        copies.iter().chain([claim]).flat_map(batches_of).unzip();
+    lanes.extend(places_of(db, &batches)?.into_values().flatten());
+    let own = versions::sectors(claim);
+    lanes.retain(|lane| !own.contains(&lane.sector));
+    Ok(lanes)
 }

@@ -73,6 +73,7 @@ use self::database::Database;
 pub use self::database::Site;
 use self::doubts::DoubtedBelow;
 pub use self::dues::Due;
+pub use self::duplicates::batches_of;
 use self::gaps::IncompleteCache;
 pub use self::gaps::{Gap, Incomplete};
 pub use self::intents::{Basis, Condition, Intent, Turn, fingerprint, fingerprint_of};

@@ -118,8 +118,7 @@ pub(crate) fn note_copies(db: Db, version: Serial, known: &Claim, receipt: &Rece
     })
 }
 
-/// An entry can be on the network twice. The copy that lasts longer is the one that has been
-/// renewed, or else was saved later, so it is the one that the lab's receipt names.
+/// An entry can be on the network twice, and the version rests on the copy that lasts longer.
 fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let Some(known) = versions::claim(db, version)? else { return Ok(()) };
     let Claim { entry: Entry { label, .. }, .. } = &receipt.claim;
@@ -147,7 +146,6 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     run(db, sql, (version.0, encoded(&receipt.claim)))?;
     add_certificates(db, receipt)?;
     burials::shorten(db, key, term)?;
-    dues::set_end(db, term)?;
     dues::note_if_undone(db, version)
 }
 

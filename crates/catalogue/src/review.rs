@@ -1,15 +1,19 @@
-//! One pass over every version, for those that 5031f425 left with no job to renew them.
+//! One pass over every version, for those that 5031f425 left with no job to renew them, or renewed in
+//! only some of their places.
 //!
 //! No index leads to them, so the pass goes a page at a time while the gateways serve. How far it has
 //! come is kept as a negative row of `undone_files`, so each catalogue is reviewed once, and so is
 //! a backup from before that.
 
+use std::collections::BTreeMap;
+
 use metadata::names::{Name, Serial};
+use metadata::now_ms;
 use protocol::{Claim, Window};
 
 use super::classes::{self, Class};
 use super::sql::{Db, Row, all, all_rows, first, run};
-use super::{Catalogue, Result};
+use super::{Catalogue, Result, Term, duplicates, versions};
 
 const VERSIONS_AT_ONCE: i64 = 256;
 const STANDING: &str = "
@@ -18,7 +22,8 @@ const STANDING: &str = "
             AND bucket = (SELECT id FROM buckets WHERE tenant = column2 AND name = column3)),
         (SELECT set_aside FROM locks WHERE file = column1),
         (SELECT bucket FROM dues WHERE version = column1),
-        (SELECT lapsed FROM dues WHERE version = column1)
+        (SELECT lapsed FROM dues WHERE version = column1),
+        (SELECT until_ms FROM locks WHERE file = column1)
     FROM (VALUES {rows}) AS wanted";
 
 /// What the review of one page has found.
@@ -27,6 +32,8 @@ pub struct Reviewed {
     pub through: Serial,
     /// The versions that no job would have renewed until now.
     pub healed: Vec<Serial>,
+    /// The listed or locked versions that have other places than those which they rest on.
+    pub spread: Vec<Term>,
 }
 
 impl Catalogue {
@@ -69,12 +76,14 @@ fn look_at_page(db: Db, after: Serial) -> Result<Reviewed> {
     let decode = |row: &Row| Ok((Serial(row.get(0)?), row.decode::<Claim>(1).ok()));
     let claims = all(db, sql, (after.0, VERSIONS_AT_ONCE), decode)?;
     let through = claims.last().map_or(Serial(i64::MAX), |(version, _)| *version);
-    let names =
-        claims.iter().filter_map(|(id, it)| Some((id.0, Name::of(&it.as_ref()?.entry.label))));
-    let names = Vec::from_iter(names);
-    let rows =
-        names.iter().map(|(id, it)| (*id, &it.bucket.tenant, &it.bucket.name, it.key.as_bytes()));
-    let mut page = Reviewed { through, healed: Vec::new() };
+    let named = |(id, claim): (Serial, Option<Claim>)| {
+        Some((id, (Name::of(&claim.as_ref()?.entry.label), claim?)))
+    };
+    let claims = BTreeMap::from_iter(claims.into_iter().filter_map(named));
+    let rows = claims
+        .iter()
+        .map(|(id, (it, _))| (id.0, &it.bucket.tenant, &it.bucket.name, it.key.as_bytes()));
+    let mut page = Reviewed { through, healed: Vec::new(), spread: Vec::new() };
     all_rows(db, STANDING, rows, |row| {
         let version = Serial(row.get(0)?);
         let is_listed = row.get::<Option<i64>>(1)? == Some(version.0);
@@ -82,6 +91,12 @@ fn look_at_page(db: Db, after: Serial) -> Result<Reviewed> {
         let columns = row.get::<Option<i64>>(3)?.zip(row.get(4)?);
         let class = columns.and_then(|(bucket, has_lapsed)| Class::of_row(bucket, has_lapsed));
         page.healed.extend(((is_listed || is_locked) && class.is_none()).then_some(version));
+        if let Some((name, claim)) = claims.get(&version)
+            && (is_listed || is_locked || row.get::<Option<i64>>(5)? > Some(now_ms()))
+            && duplicates::other_places(db, claim).map_or(true, |lanes| !lanes.is_empty())
+        {
+            page.spread.extend(versions::history(db, name, (-version.0, -version.0), 1)?);
+        }
         Ok(())
     })?;
     Ok(page)

@@ -29,19 +29,33 @@ impl Catalogue {
         Ok(claim.as_ref().map(versions::sectors).unwrap_or_default())
     }
 
+    /// Notes how long a version lasts in [all its places](Catalogue::other_places).
     pub async fn extend_term(&self, term: Term) -> Result<()> {
+        self.change_version(term.version, move |db, key, _| {
+            set_term(db, key, term)?;
+            dues::set_end(db, term)
+        })
+        .await
+    }
+
+    /// Notes how long the copy that a version rests on lasts.
+    pub async fn note_end(&self, term: Term) -> Result<()> {
         self.change_version(term.version, move |db, key, _| set_term(db, key, term)).await
     }
 
     /// Each copy of a file or part that was saved more than once, with its sectors.
     pub async fn copies_of(&self, version: Serial) -> Result<Vec<(Claim, BTreeSet<SectorId>)>> {
-        let sql = "SELECT claim FROM copies WHERE version = ?1 ORDER BY sector";
-        let with_sectors = |row: &Row| {
-            let claim: Claim = row.decode(0)?;
+        let with_sectors = |claim| {
             let sectors = versions::sectors(&claim);
-            Ok((claim, sectors))
+            (claim, sectors)
         };
-        self.db.read(move |db| all(db, sql, (version.0,), with_sectors)).await
+        Ok(self
+            .db
+            .read(move |db| copies(db, version))
+            .await?
+            .into_iter()
+            .map(with_sectors)
+            .collect())
     }
 
     /// Has a version rest on one of its [copies](Catalogue::copies_of), which has this term.
@@ -134,7 +148,12 @@ impl Catalogue {
 pub(crate) fn set_term(db: Db, (bucket, key): Key, term: Term) -> Result<()> {
     let sql = "UPDATE versions SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND age = ?3";
     run(db, sql, (bucket, key, -term.version.0, term.ends.0))?;
-    dues::set_end(db, term)
+    dues::limit_end(db, term)
+}
+
+pub(crate) fn copies(db: Db, version: Serial) -> Result<Vec<Claim>> {
+    let sql = "SELECT claim FROM copies WHERE version = ?1 ORDER BY sector";
+    all(db, sql, (version.0,), |row| row.decode(0))
 }
 
 fn forget(db: Db, (bucket, key): Key, version: Serial) -> Result<()> {

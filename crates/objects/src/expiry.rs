@@ -8,16 +8,17 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 
 use archive::Archive;
-use catalogue::{Catalogue, Term};
-use client::health::{Condition, Footprint, HealthChecker};
+use catalogue::Catalogue;
 use client::{Network, NoAnswer};
 use daemon::lock;
+use futures::FutureExt;
 use metadata::names::Serial;
 use protocol::calls::question::Locate;
-use protocol::{Claim, Profile, Receipt, SectorId, Window};
+use protocol::{Claim, Profile, SectorId, SectorInfo, Window};
 use tokio::sync::OnceCell;
 
 use crate::context::{ASK_TIMEOUT, Handles};
+use crate::copies::Search;
 use crate::failure::Failure;
 use crate::leadership::Leadership;
 
@@ -28,21 +29,13 @@ pub(crate) const SECTORS_AT_ONCE: usize = 32;
 #[derive(Default)]
 pub(crate) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Answer>>>>);
 
-type Answer = Result<Option<Window>, NoAnswer>;
-
-/// What other lanes have of a file whose sectors have ended.
-enum Duplicate {
-    None,
-    /// A copy whose batches there have just been certified.
-    Found(Box<Claim>),
-    Unreadable,
-}
+type Answer = Result<Option<Arc<SectorInfo>>, NoAnswer>;
 
 /// Asks the ledger how long versions last, and forgets those that have ended.
 pub(crate) struct Expiry {
-    network: Network,
-    archive: Archive,
-    catalogue: Arc<Catalogue>,
+    pub(crate) network: Network,
+    pub(crate) archive: Archive,
+    pub(crate) catalogue: Arc<Catalogue>,
     profile: Profile,
     leadership: Arc<Leadership>,
 }
@@ -95,81 +88,28 @@ impl Expiry {
         id: SectorId,
         ends: &Ends,
     ) -> Result<Option<Window>, NoAnswer> {
-        let ask = async || Ok(self.network.ask(&Locate(id), ASK_TIMEOUT).await?.map(|it| it.ends));
+        Ok(self.locate(id, ends).await?.map(|sector| sector.ends))
+    }
+
+    pub(crate) async fn locate(&self, id: SectorId, ends: &Ends) -> Answer {
+        let ask = async || Ok(self.network.ask(&Locate(id), ASK_TIMEOUT).await?.map(Arc::new));
         let known = lock(&ends.0).entry(id).or_default().clone();
-        *known.get_or_init(ask).await
-    }
-
-    /// Whether the ledger has a copy's sectors, but not its batches. A restore under b1aef5fb could
-    /// cut a sector short.
-    async fn is_cut_off(&self, copy: &Claim) -> Result<bool, Failure> {
-        let Some(receipt) = self.catalogue.receipt_unless_ended(copy.clone()).await? else {
-            return Ok(false);
-        };
-        let health = HealthChecker::new(self.archive.reader().clone(), ASK_TIMEOUT);
-        let found = Box::pin(health.check_file(&Footprint::of(&receipt))).await;
-        let found = found.map_err(|error| Failure::Network(error.to_string()))?;
-        Ok(found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger))
-    }
-
-    /// Notes another copy of a file, if each of its batches that has ended was also kept by a lane that
-    /// lasts.
-    async fn add_copy_from_duplicates(&self, mut claim: Claim) -> Result<Duplicate, Failure> {
-        let pieces = claim.placed_pieces().map(|it| (it.batch, it.proof.place.sector));
-        let batches =
-            Vec::from_iter(pieces.chain([(claim.record.batch, claim.record.place.sector)]));
-        if claim.entry.content.is_none()
-            || !self.catalogue.any_is_duplicated(batches.clone()).await?
-        {
-            return Ok(Duplicate::None);
-        }
-        let (known, mut certificates) = (Ends::default(), Vec::new());
-        let mut places = Vec::from_iter(claim.pieces.iter_mut().map(|piece| &mut piece.place));
-        places.push(&mut claim.record.place);
-        'batches: for (place, (hash, _)) in places.into_iter().zip(batches) {
-            if self.end_of(place.sector, &known).await?.is_some() {
-                continue;
-            }
-            let mut is_sure = true;
-            for lane in self.catalogue.lanes_of_duplicate(hash).await? {
-                match self.archive.certify_duplicate((hash, lane)).await {
-                    Ok(Some((other, certificate))) => {
-                        *place = other;
-                        certificates.push(certificate);
-                        continue 'batches;
-                    }
-                    found => is_sure &= found.is_ok(),
-                }
-            }
-            return Ok(if is_sure { Duplicate::None } else { Duplicate::Unreadable });
-        }
-        if certificates.is_empty() {
-            return Ok(Duplicate::None);
-        }
-        self.catalogue.add_copy(Arc::new(Receipt { claim: claim.clone(), certificates })).await?;
-        Ok(Duplicate::Found(Box::new(claim)))
+        known.get_or_init(ask).await.clone()
     }
 
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
     /// Says false if that cannot be told yet, because a sector that is unread may hold one.
     pub(crate) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
         let incomplete = self.catalogue.incomplete();
-        let (copies, mut duplicates) = (self.catalogue.copies_of(version).await?, Vec::new());
-        for copy in copies.into_iter().map(|it| it.0).chain(self.catalogue.claim(version).await?) {
-            duplicates.push(Box::pin(self.add_copy_from_duplicates(copy)).await?);
+        match self.turn_to_better_copy(version).boxed().await? {
+            Search::NoneIsBetter => {}
+            search => return Ok(search == Search::Moved),
         }
-        for (copy, sectors) in self.catalogue.copies_of(version).await? {
-            let each = self.ends_of_all(sectors, &Ends::default()).await?;
-            if let Some(ends) = each.and_then(|each| each.into_values().min())
-                && (duplicates.iter().any(|it| matches!(it, Duplicate::Found(it) if **it == copy))
-                    || !self.is_cut_off(&copy).await?)
-            {
-                self.catalogue.switch_to_copy(copy, Term { version, ends }).await?;
-                return Ok(true);
-            }
-        }
-        if duplicates.iter().any(|it| matches!(it, Duplicate::Unreadable)) {
-            return Ok(false);
+        // Another task may have just moved it to a copy that lasts.
+        if !self.catalogue.copies_of(version).await?.is_empty()
+            && self.sector_ends(version, &Ends::default()).await?.is_some()
+        {
+            return Ok(true);
         }
         if incomplete.is_some_and(|it| it.may_supersede(version))
             && self.catalogue.claim(version).await?.is_some_and(|it| it.entry.content.is_some())

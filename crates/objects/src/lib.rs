@@ -15,6 +15,7 @@
 
 mod accounts;
 mod context;
+mod copies;
 mod expiry;
 mod failure;
 mod leadership;

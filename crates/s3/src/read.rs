@@ -231,9 +231,11 @@ impl Api {
         let mut cipher = key.as_ref().map(|key| Cipher::new(key, &file.encryption, range.start));
         let options = ReadOptions { read_ahead_bytes, cache };
         let bytes = self.store.reads.reader().read_with(claim, range, options);
+        let (reads, version) = (self.store.reads.clone(), claim.entry.label.version);
         let bytes = bytes.map_err(move |error| {
             let _held_to_the_end = &ration;
             tracing::warn!(%error, "a read failed");
+            reads.note_failed_read(Serial(version.cast_signed()));
             S3Error::from(Failure::from(error))
         });
         // The cache is below this, and so holds only ciphertext.

@@ -109,7 +109,7 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
     party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
     let conduct = party.conduct().await;
-    if conduct == Conduct::Hoarding {
+    if conduct == Conduct::Hoarding || party.world.borrow().lost.contains(&call.replica.sector) {
         return Err(NodeError::Disk);
     }
     let (owner, segment) = {

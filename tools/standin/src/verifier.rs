@@ -6,8 +6,8 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
 use protocol::calls::lanes::{Commit, EndOfLane, Open, TermsOf};
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
-    SectorList, SectorsOf, Time,
+    BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
+    Outcome, OutcomeOf, SectorList, SectorsOf, Time,
 };
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
@@ -45,6 +45,12 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { None } else { party.honestly(|world| world.locate(id)).await })
+        })
+        .route::<LossesOf>(|Seat { party, .. }, _, _| async move {
+            let sectors = party.honestly(|world| {
+                world.lost.iter().map(|&id| (id, world.lost_segments(id))).collect()
+            });
+            Some(LossList { sectors: sectors.await, next: None })
         })
         .route::<SectorsOf>(|Seat { party, .. }, _, asked: SectorsOf| async move {
             if party.conduct().await == Conduct::Behind {

@@ -47,6 +47,10 @@ pub struct World {
     pub forgotten: BTreeSet<SectorId>,
     /// Sectors whose renewal the ledger rejects.
     pub unrenewable: BTreeSet<SectorId>,
+    /// Sectors of which no replica passes its challenges.
+    pub failing: BTreeSet<SectorId>,
+    /// Sectors whose segments the ledger knows to be lost, and no node serves.
+    pub lost: BTreeSet<SectorId>,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// Every account has this much.
@@ -116,6 +120,8 @@ impl World {
             sectors: BTreeMap::new(),
             forgotten: BTreeSet::new(),
             unrenewable: BTreeSet::new(),
+            failing: BTreeSet::new(),
+            lost: BTreeSet::new(),
             inquiries: 0,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
@@ -157,8 +163,8 @@ impl World {
             node: sector.nodes[number].clone(),
             commitment: Commitment(sector.nodes[number].key.0),
             unsealed: (sector.roots.len() - self.sealed_segments(sector)) as u32,
-            passing: true,
-            unreadable: SegmentSet::EMPTY,
+            passing: !self.failing.contains(&id),
+            unreadable: self.lost_segments(id),
             placeholders: SegmentSet::EMPTY,
         };
         Some(SectorInfo {
@@ -173,6 +179,11 @@ impl World {
             seats: std::array::from_fn(seat),
             retired: Vec::new(),
         })
+    }
+
+    pub(crate) fn lost_segments(&self, id: SectorId) -> SegmentSet {
+        let count = self.lost.get(&id).map_or(0, |id| self.sectors[id].roots.len());
+        SegmentSet::first(count as u32)
     }
 
     /// The statement for all of a sector that is sealed.

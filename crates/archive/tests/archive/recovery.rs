@@ -261,3 +261,24 @@ async fn a_liar_and_a_verifier_that_is_behind_cannot_hide_the_sector_of_a_piece(
     let (found, ()) = tokio::join!(recover(&rig, vec![(second, 0)]), catch_up);
     assert!(found.contains_key("copy"));
 }
+
+#[tokio::test]
+async fn a_piece_is_placed_in_its_sound_lane_whenever_its_lost_one_is_seen() {
+    let (rig, bytes) = (Rig::ready(6).await, random_bytes(SEGMENT_BYTES));
+    let saved = rig.save("file", &bytes).await.unwrap();
+    let (home, first) = (&saved.claim.record.place, saved.claim.pieces[0].place.sector);
+    let (mut entry, mut second) = (home.sector, first);
+    rig.standin.change(|world| {
+        world.sectors.values_mut().for_each(|it| it.open = false);
+        (entry, second) = (world.keep_again(entry), world.keep_again(first));
+        world.lost.insert(first);
+    });
+    for seen in [&[first][..], &[first, second], &[second, first]] {
+        let recovery = Recovery::new(&rig.archive, &[], Floors::default());
+        let segment = recovery.segments(entry).await.unwrap().remove(home.index as usize);
+        for &sector in seen {
+            recovery.segments(sector).await.unwrap();
+        }
+        rig.assert_holds(&recovery.entries(segment).await.remove(0).unwrap(), &bytes).await;
+    }
+}

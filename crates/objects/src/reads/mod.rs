@@ -16,6 +16,7 @@ use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
 use protocol::Claim;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use self::settings::PublicName;
@@ -25,6 +26,7 @@ use crate::failure::Failure;
 use crate::leadership::Leadership;
 
 const REVIEWS_AT_ONCE: usize = 256;
+const SEARCHES_AT_ONCE: usize = 16;
 /// How long one request may go on clearing ended names out of its way. Its retry takes up from there.
 const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -41,6 +43,8 @@ pub struct Reads {
     stale_from: Option<Instant>,
     /// Whether the catalogue is served as it is, without the ledger.
     is_read_only: bool,
+    /// For better copies of files that could not be read.
+    searches: Arc<Semaphore>,
 }
 
 impl Reads {
@@ -62,6 +66,7 @@ impl Reads {
                 .then(|| ReadCache::new(cache_bytes, handles.profile.window() / 4, registry)),
             stale_from: options.stale_after().map(|after| Instant::now() + after),
             is_read_only: options.read_only,
+            searches: Arc::new(Semaphore::new(SEARCHES_AT_ONCE)),
         }
     }
 
@@ -175,7 +180,7 @@ impl Reads {
         match self.expiry.sector_ends(term.version, ends).await? {
             Some(sectors) => match first_end(&sectors) {
                 ends if ends <= term.ends => return Ok(false),
-                ends => self.catalogue.extend_term(Term { ends, ..term }).await?,
+                ends => self.catalogue.note_end(Term { ends, ..term }).await?,
             },
             None if self.expiry.end_term(term.version).await? => {}
             None => return self.check_complete().map(|()| false),
@@ -189,6 +194,18 @@ impl Reads {
             self.archive.reader().allow_search(&self.catalogue.receipt(claim.clone()).await?);
         }
         Ok(())
+    }
+
+    /// Looks for a better copy of a version in the background, for the client's next attempt.
+    pub fn note_failed_read(&self, version: Serial) {
+        let turn = self.searches.clone().try_acquire_owned().ok().filter(|_| !self.is_read_only);
+        let (Some(turn), expiry) = (turn, self.expiry.clone()) else { return };
+        tokio::spawn(async move {
+            if let Err(error) = expiry.turn_to_better_copy(version).await {
+                tracing::warn!(%version, %error, "cannot look for another copy of a file");
+            }
+            drop(turn);
+        });
     }
 
     /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call

@@ -31,7 +31,7 @@ impl<'a> ReadBack<'a> {
     pub(crate) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
         archive: &Archive,
         open_sectors: OpenSectors,
-        catalogue: &'a Catalogue,
+        catalogue: &'a Arc<Catalogue>,
         lost_sectors: &'a [SectorId],
         gaps: Vec<Gap>,
         done: impl Fn(Gap, Vec<Range<u32>>) -> F,
@@ -42,8 +42,15 @@ impl<'a> ReadBack<'a> {
             of_entry: Some(Box::new(move |claim| in_flight.of(claim))),
             spills: spills.unwrap_or_default(),
         };
-        let recovery =
-            archive::Recovery::new(archive, lost_sectors, floors).saving_again(open_sectors);
+        let shared = catalogue.clone();
+        let recorded = move |batch, versions| {
+            let catalogue = shared.clone();
+            // It does no harm to record an entry again.
+            async move { catalogue.recorded_from(batch, versions).await.unwrap_or_default() }
+        };
+        let recovery = archive::Recovery::new(archive, lost_sectors, floors)
+            .saving_again(open_sectors)
+            .skipping(recorded);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {

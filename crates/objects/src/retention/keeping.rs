@@ -4,6 +4,7 @@
 //! Renewing a sector needs neither. So these jobs charge nobody, save nothing, and wait for no job
 //! that does.
 
+use catalogue::{Due, Term};
 use futures::{StreamExt, stream};
 use metadata::names::{Bucket, Serial};
 use protocol::{Credits, Window};
@@ -40,7 +41,7 @@ impl Retention {
     /// Goes on with the catalogue's one [review](catalogue::Catalogue::review). While there is a gap,
     /// older versions may still be recorded, and another job keeps every sector.
     pub(crate) async fn review_files(&self) -> Result<(), Failure> {
-        let mut after = self.catalogue.reviewed_through().await?;
+        let (mut after, mut outcome) = (self.catalogue.reviewed_through().await?, Ok(()));
         let doubted_before = self.statements.read().await?.doubted_before;
         while self.leadership.is_leader()
             && self.catalogue.incomplete().is_none()
@@ -49,10 +50,25 @@ impl Retention {
             for version in page.healed {
                 tracing::warn!(%version, "no job was renewing this version, and one does now");
             }
+            if !page.spread.is_empty() {
+                outcome = outcome.and(self.keep_other_places(page.spread).await?.outcome());
+            }
             after = page.through;
-            self.catalogue.mark_reviewed(after).await?;
+            if outcome.is_ok() {
+                self.catalogue.mark_reviewed(after).await?;
+            }
         }
-        Ok(())
+        outcome
+    }
+
+    /// Has each file's other places last as long as its own, or else until its next renewal.
+    async fn keep_other_places(&self, files: Vec<Term>) -> Result<Kept, Failure> {
+        let now = self.network.time().await?.window;
+        let longest = self.schedule.renewed(self.schedule.due_by(now), now);
+        let goal = |Term { version, ends }| {
+            (Due { version, price: Credits::ZERO, paid: ends }, ends.min(longest))
+        };
+        self.keep_files(files.into_iter().map(goal).collect()).await
     }
 
     /// Renews the sectors of overdue files whose tenants could pay. They are charged once they can be.

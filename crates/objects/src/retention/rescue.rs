@@ -233,8 +233,13 @@ impl Pass<'_> {
         Ok(Outcome::Settled)
     }
 
-    /// A copy from an earlier rescue, which a crash cut short or a rebuild did not prefer.
+    /// A copy in other lanes, or from an earlier rescue which a crash cut short or a rebuild did not
+    /// prefer.
     async fn sound_copy(&self, version: Serial, known: Claim) -> Result<Option<Receipt>, Failure> {
+        let duplicate = Box::pin(self.retention.expiry.sound_duplicate(version)).await?;
+        if let Some(copy) = duplicate.filter(|copy| !self.losses.touch(&copy.claim)) {
+            return Ok(Some(copy));
+        }
         let catalogue = &self.retention.catalogue;
         let copies = catalogue.copies_of(version).await?.into_iter().map(|(claim, _)| claim);
         for claim in Vec::from_iter(copies.chain([known])) {

@@ -46,10 +46,10 @@ impl Retention {
     /// Has the ledger keep every sector of each file until the file's window. Those that have ended
     /// leave the catalogue. It fails as a whole only if the ledger or the catalogue does.
     pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Kept, Failure> {
-        self.network.time().await?;
+        let now = self.network.time().await?.window;
         let known = &Ends::default();
         let survey = |goal: Goal| async move {
-            (goal, Box::pin(self.sectors_to_keep(goal.0.version, known)).await)
+            (goal, Box::pin(self.sectors_to_keep(goal.0.version, now, known)).await)
         };
         let surveyed: Vec<_> =
             stream::iter(goals).map(survey).buffered(SECTORS_AT_ONCE).collect().await;
@@ -88,23 +88,28 @@ impl Retention {
         Ok(kept)
     }
 
-    /// The last window of each of a version's sectors, or `None` if the version has ended.
+    /// The last window of each sector that a receipt for a version may name, or `None` if it has ended.
     async fn sectors_to_keep(
         &self,
         version: Serial,
+        now: Window,
         known: &Ends,
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
-        if let Some(sectors) = self.expiry.sector_ends(version, known).await? {
-            return Ok(Some(sectors));
-        }
-        if !self.expiry.end_term(version).await? {
-            return Err(Failure::Network(format!(
-                "version {version} was not renewed: one of its sectors has ended, and the nodes \
+        let mut own = self.expiry.sector_ends(version, known).await?;
+        if own.is_none() {
+            if !self.expiry.end_term(version).await? {
+                return Err(Failure::Network(format!(
+                    "version {version} was not renewed: one of its sectors has ended, and the nodes \
                  that may have another copy cannot be read; try again later"
-            )));
+                )));
+            }
+            // It may have moved to another copy.
+            own = self.expiry.sector_ends(version, known).await?;
         }
-        // It may have moved to another copy.
-        self.expiry.sector_ends(version, known).await
+        let Some(mut sectors) = own else { return Ok(None) };
+        let others = self.expiry.ends_of_other_places(version, known).await?;
+        sectors.extend(others.into_iter().filter(|(_, ends)| *ends >= now));
+        Ok(Some(sectors))
     }
 
     pub(super) async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {
