@@ -219,3 +219,23 @@ async fn a_stranded_file_is_neither_lost_nor_safe_until_its_gateway_returns_and_
     scene.wait_until_audit_says("kept", "proven").await;
     assert!(report(rig)["files"][0]["end_window"].as_u64().unwrap() >= renewed_until);
 }
+
+#[tokio::test]
+async fn an_audit_does_not_pass_while_the_labs_own_receipt_names_a_copy_that_is_gone() {
+    let scene = Scene::start().await;
+    let (rig, url) = (&scene.rig, format!("s3://{BUCKET}/{}", scene.key("kept")));
+    rig.cli(["get", &url, "kept", "--receipts=own"]).await.ok();
+    let survivor = scene.strand().await;
+    scene.wait_until_all_are_saved_again().await;
+    survivor.kill().await;
+
+    wait_for("a word about the lab's receipt", async || {
+        let audit = rig.cli([AUDIT[0], &url, "--receipts=own"]).await;
+        assert!(!audit.succeeded, "an audit passed with a receipt that reads nothing");
+        audit.stderr.contains("back up your receipts again")
+    })
+    .await;
+    rig.gateways()[0].kill().await;
+    rig.cli(["get", &format!("own/{BUCKET}"), "restored"]).await.ok();
+    assert!(fs::read(rig.path("restored").join(scene.key("kept"))).unwrap() == scene.bytes);
+}

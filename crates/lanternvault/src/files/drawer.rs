@@ -359,6 +359,11 @@ impl Drawer {
         Ok(path)
     }
 
+    /// Keeps a receipt in place of one for the same version, even a sealed one, whose copy is gone.
+    pub(super) fn replace(&self, receipt: &Receipt) -> Result<()> {
+        self.write(receipt).and_then(|_| self.sync())
+    }
+
     pub(super) fn sync(&self) -> Result<()> {
         let synced = File::open(&self.folder).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
         synced.with_context(|| cannot_keep(&self.folder))

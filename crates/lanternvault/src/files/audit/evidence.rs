@@ -5,7 +5,7 @@ use std::mem::take;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use client::health::{FileHealth, Footprint, HealthChecker, HealthError};
+use client::health::{Condition, FileHealth, Footprint, HealthChecker, HealthError};
 use client::s3::S3;
 use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
@@ -69,6 +69,13 @@ struct Receipted {
     /// The replicas that the receipt names.
     replicas: Vec<(SectorId, u32)>,
     certificates: Vec<Certified<Saved>>,
+    moved: Option<Box<Moved>>,
+}
+
+/// Two receipts for one version that name different sectors. A restore would go by the lab's own.
+struct Moved {
+    own: Receipt,
+    shown: Receipt,
 }
 
 impl Auditor {
@@ -245,6 +252,13 @@ impl Auditor {
             note(format_args!("warning: {file} has a new receipt: {}", one_line(&error)));
         }
         let footprint = Footprint::of(&receipt);
+        let is_elsewhere = |own: &&Own| {
+            own.version() == entry.label.version
+                && Footprint::of(&own.receipt).sectors().ne(footprint.sectors())
+        };
+        let moved = kept.as_ref().filter(|_| contents.is_ok()).filter(is_elsewhere);
+        let moved =
+            moved.map(|own| Box::new(Moved { own: own.receipt.clone(), shown: receipt.clone() }));
         let problem = contents.as_ref().err().map(one_line);
         let problem = is_missing.then(|| MISSING.into()).or(problem);
         let (hashed, was_read) = contents.unwrap_or_default();
@@ -265,7 +279,10 @@ impl Auditor {
             ..unknown
         };
         let replicas = receipt.replicas().map(|(sector, it)| (sector, it.number)).collect();
-        (finding, Some(Receipted { footprint, replicas, certificates: receipt.certificates }))
+        (
+            finding,
+            Some(Receipted { footprint, replicas, certificates: receipt.certificates, moved }),
+        )
     }
 
     /// Returns the SHA-256 that an audit computed, if any has, and whether this one did.
@@ -307,11 +324,36 @@ impl Auditor {
             }
         };
         match health {
-            Ok(health) => with_health(finding, &receipted.replicas, &health),
+            Ok(health) => {
+                let (mut finding, sectors) = with_health(finding, &receipted.replicas, &health);
+                if let Some(moved) = receipted.moved.filter(|_| finding.problem.is_none()) {
+                    finding.problem =
+                        Box::pin(self.check_own(&moved)).await.as_ref().err().map(one_line);
+                }
+                (finding, sectors)
+            }
             Err(problem) => {
                 (Finding { problem: finding.problem.or(Some(problem)), ..finding }, BTreeMap::new())
             }
         }
+    }
+
+    /// For a file whose other copy has passed. Fails if the lab's own receipt may no longer read it.
+    async fn check_own(&self, Moved { own, shown }: &Moved) -> Result<()> {
+        let condition = self.health.check_file(&Footprint::of(own)).await?.condition();
+        if condition > Condition::AtRisk {
+            self.drawer.replace(shown)?;
+            bail!(
+                "the file is sound, but your receipt named another copy of it, whose condition is \
+                 `{}`. That receipt has been replaced, so back up your receipts again",
+                condition.name()
+            );
+        }
+        if self.reading == Reading::All {
+            let read = read_and_check(&self.reader, None, own, |_| ()).await;
+            read.context("your receipt names another copy than the gateway's")?;
+        }
+        Ok(())
     }
 }
 
