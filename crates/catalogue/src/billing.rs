@@ -8,15 +8,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metadata::Metadata;
 use metadata::charges::{Charges, Month};
-use metadata::names::{Bucket, Serial};
+use metadata::names::{Bucket, Name, Serial};
+use metadata::schedule::Schedule;
+use metadata::{Kind, Metadata};
 use protocol::{Credits, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::charges::{self, AllCharges};
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, burials, gaps, serials};
+use super::{Catalogue, Result, burials, gaps, serials, versions};
 
 /// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,9 +132,10 @@ impl Catalogue {
         self.db.read(move |db| is_behind(db, through)).await
     }
 
-    /// Takes the totals from a statement, unless the catalogue has seen it or a later one. An older
-    /// catalogue has recorded nothing that the statement does not count.
+    /// Takes the totals from a statement, unless the catalogue has seen it or a later one. A rebuild
+    /// may have recorded entries that the statement does not count, and those are added again.
     pub async fn restore_usage(&self, statement: Statement) -> Result<()> {
+        let schedule = self.schedule.get().copied();
         let write = move |db: Db| {
             if !is_behind(db, statement.through)? {
                 return Ok(());
@@ -150,7 +152,8 @@ impl Catalogue {
                 run(db, sql, (tenant, period.0, charged.0))?;
             }
             serials::raise_to(db, statement.through)?;
-            mark_billed(db, &statement)
+            mark_billed(db, &statement)?;
+            charge_again(db, &statement, schedule)
         };
         self.db.write(write).await
     }
@@ -198,11 +201,11 @@ pub(crate) fn usage(db: Db, tenant: &str) -> Result<Usage> {
 /// Adds newly recorded entries to their tenants' usage, except those that a statement has counted.
 pub(crate) fn charge<'a>(
     db: Db,
-    entries: impl Iterator<Item = (&'a Bucket, Serial, &'a Metadata)>,
+    entries: impl Iterator<Item = (&'a Name, Serial, &'a Metadata)>,
 ) -> Result<()> {
     let through = billed_through(db)?;
     let (mut sums, mut lines) = (BTreeMap::<_, Usage>::new(), BTreeMap::<_, Charges>::new());
-    for (Bucket { tenant, name }, version, entry) in entries {
+    for (Name { bucket: Bucket { tenant, name }, key }, version, entry) in entries {
         if version.0 > through
             || exists(db, "SELECT 1 FROM unbilled WHERE version = ?1", (version.0,))?
         {
@@ -210,6 +213,8 @@ pub(crate) fn charge<'a>(
             sum.spent.0 += entry.charge.0;
             sum.bytes += file.map_or(0, |file| file.size_bytes);
             sum.versions += u64::from(file.is_some());
+            // See [`Name::of_renewals`].
+            let name = if name.is_empty() && period_of(entry, None).is_some() { key } else { name };
             lines.entry((&**tenant, Month::of(entry.modified_ms), &**name)).or_default().add(entry);
         }
     }
@@ -220,6 +225,40 @@ pub(crate) fn charge<'a>(
                    files = usage.files + ?4";
     sums.into_iter()
         .try_for_each(|(tenant, it)| run(db, sql, (tenant, it.spent.0, it.bytes, it.versions)))
+}
+
+/// Adds to the totals that were taken from a statement what has been recorded and is not in it.
+fn charge_again(db: Db, statement: &Statement, schedule: Option<Schedule>) -> Result<()> {
+    let charge_for = |entries: Vec<(Serial, Name, Metadata)>| {
+        let entries = entries
+            .iter()
+            .filter(|(_, name, _)| statement.tenants.contains_key(&name.bucket.tenant));
+        charge(db, entries.clone().map(|(version, name, entry)| (name, *version, entry)))?;
+        for (_, Name { bucket: Bucket { tenant, .. }, .. }, entry) in entries {
+            if let Some(period) = period_of(entry, schedule)
+                && statement.renewals.iter().any(|it| (&it.0, it.1) == (tenant, period))
+            {
+                let sql = "UPDATE renewal_charges SET charged = charged + ?3
+                           WHERE tenant = ?1 AND period = ?2";
+                run(db, sql, (tenant, period.0, entry.charge.0))?;
+            }
+        }
+        Ok(())
+    };
+    let in_flight = statement.in_flight.iter().copied().filter(|it| *it <= statement.through);
+    charge_for(versions::entries(db, in_flight)?)?;
+    versions::for_each_page(db, "claims", statement.through, charge_for)
+}
+
+/// The period in which an entry is counted, if it is a renewal.
+pub(crate) fn period_of(entry: &Metadata, schedule: Option<Schedule>) -> Option<Window> {
+    let paid = match &entry.kind {
+        Kind::Renewal(files) => files.iter().map(|file| file.paid).max(),
+        Kind::LockedRenewal(records) => records.iter().map(|(_, record)| record.paid).max(),
+        _ => return None,
+    };
+    let paid = paid.unwrap_or_default();
+    Some(schedule.map_or(paid, |schedule| schedule.period_of(paid)))
 }
 
 /// Counts a newly recorded renewal in the period that begins with this window.

@@ -4,9 +4,10 @@
 use std::collections::BTreeMap;
 
 use metadata::charges::{Charges, Itemised, Line, Month, Period};
+use metadata::names::Serial;
 
-use super::sql::{Db, Row, all, first, run};
-use super::{Catalogue, Result, schema};
+use super::sql::{Db, Row, all, exists, first, run};
+use super::{Catalogue, Result, schema, versions};
 
 /// By tenant, month and bucket.
 pub(crate) type AllCharges = BTreeMap<String, BTreeMap<Month, BTreeMap<String, Charges>>>;
@@ -23,7 +24,8 @@ impl Catalogue {
             }
             let sql = "SELECT * FROM charges WHERE tenant = ?1 AND month BETWEEN ?2 AND ?3
                        ORDER BY month, bucket";
-            let lines = all(db, sql, (&tenant, from.0, to.0), line)?;
+            let mut lines = all(db, sql, (&tenant, from.0, to.0), line)?;
+            lines.retain(|(_, _, charges)| *charges != Charges::default());
             let sql = "
                 SELECT CAST(spent - coalesce(itemised, 0) AS BIGINT) FROM usage, (
                     SELECT sum(uploads + renewals + other - refunds) AS itemised, min(month) AS began
@@ -34,6 +36,52 @@ impl Catalogue {
         };
         self.db.read(read).await
     }
+
+    /// 5031f425 counted renewals under no bucket. This moves those whose entries have not ended.
+    pub(crate) async fn give_renewals_their_buckets(&self) -> Result<()> {
+        let read = |db: Db| {
+            let mut sums = BTreeMap::<_, Charges>::new();
+            if exists(db, "SELECT 1 FROM charges WHERE bucket = '' AND renewals > 0 LIMIT 1", ())? {
+                versions::for_each_page(db, "renewals", Serial(0), |entries| {
+                    for (_, name, entry) in entries {
+                        let line = (name.bucket.tenant, Month::of(entry.modified_ms), name.key);
+                        sums.entry(line).or_default().add(&entry);
+                    }
+                    Ok(())
+                })?;
+            }
+            Ok(sums)
+        };
+        let sums = self.db.read(read).await?.into_iter();
+        for ((tenant, month, bucket), sum) in Vec::from_iter(sums.filter(|(_, it)| it.renewals > 0))
+        {
+            self.db
+                .write(move |db| take_renewals(db, (&tenant, month, &bucket), sum.renewals))
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// Brings a bucket's renewals in one month up to `sum`, out of those that have no bucket.
+fn take_renewals(
+    db: Db,
+    line @ (tenant, month, bucket): (&str, Month, &str),
+    sum: u64,
+) -> Result<()> {
+    let its_row = "tenant = ?1 AND month = ?2 AND bucket = ?3";
+    let sql = format!("SELECT renewals FROM charges WHERE {its_row}");
+    let counted = |bucket| first(db, &sql, (tenant, month.0, bucket), |row| row.get(0));
+    let renewals = sum.saturating_sub(counted(bucket)?.unwrap_or(0)).min(counted("")?.unwrap_or(0));
+    if renewals == 0 {
+        return Ok(());
+    }
+    add(db, line, Charges { renewals, ..Charges::default() })?;
+    add(
+        db,
+        (tenant, month, ""),
+        Charges { renewals: renewals.wrapping_neg(), ..Charges::default() },
+    )
 }
 
 fn line(row: &Row) -> Result<Line> {

@@ -81,7 +81,7 @@ pub use self::leeway::Seats;
 pub use self::link::Link;
 pub use self::link::LinkError;
 pub use self::listing::{Listed, PAGE_ITEMS, Page, Query};
-pub use self::locks::{LockChange, LockedDue, lock_slot};
+pub use self::locks::{LaterDues, LockChange, LockedDue, lock_slot};
 pub use self::renewals::{Reservation, Tried};
 pub use self::review::Reviewed;
 pub use self::runs::{Newcomer, Reach, Run, RunId};

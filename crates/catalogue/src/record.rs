@@ -87,7 +87,7 @@ impl Groupable for Recording {
             all.iter().partition(|it| inserted.contains(&it.term.version));
         known.iter().try_for_each(|it| prefer_longer_lasting(db, it.term.version, &it.receipt))?;
 
-        billing::charge(db, new.iter().map(|it| (&it.name.bucket, it.term.version, &it.entry)))?;
+        billing::charge(db, new.iter().map(|it| (&it.name, it.term.version, &it.entry)))?;
         let (mut ids, mut versions, mut certified) = (HashMap::new(), Vec::new(), Vec::new());
         for &it in &new {
             if !certified.contains(&&it.receipt.certificates) {
@@ -185,11 +185,9 @@ fn record<'a>(
 ) -> Result<Option<i64>> {
     let Recording { name: Name { bucket, key }, entry, term, .. } = new;
     let Term { version, ends } = *term;
-    let count_renewal = |paid: Option<Window>| {
-        let paid = paid.unwrap_or_default();
-        let period = new.schedule.map_or(paid, |schedule| schedule.period_of(paid));
-        billing::count_renewal(db, &bucket.tenant, period, version, entry)
-    };
+    if let Some(period) = billing::period_of(entry, new.schedule) {
+        billing::count_renewal(db, &bucket.tenant, period, version, entry)?;
+    }
     let record_locks = |records: &[(Serial, LockRecord)]| {
         locks::record(db, records, new.schedule)?;
         let listed =
@@ -205,14 +203,12 @@ fn record<'a>(
             return renewals::record(db, version, ends, &[]).map(|()| None);
         }
         Kind::Renewal(files) => {
-            count_renewal(files.iter().map(|file| file.paid).max())?;
             renewals::record(db, version, ends, files)?;
             locks::settle(db, files.iter().map(|it| it.version), new.schedule)?;
             let listed = files.iter().map(|it| (it.version, it.paid));
             return doubts::lift(db, listed, new.doubted_before, new.schedule).map(|()| None);
         }
         Kind::LockedRenewal(records) => {
-            count_renewal(records.iter().map(|(_, record)| record.paid).max())?;
             renewals::record(db, version, ends, &[])?;
             return record_locks(records);
         }

@@ -58,6 +58,9 @@ impl Catalogue {
         if after == Serial(i64::MAX) {
             return Ok(None);
         }
+        if after == Serial(0) {
+            self.give_renewals_their_buckets().await?;
+        }
         let page = self.db.read(move |db| look_at_page(db, after)).await?;
         let (strays, schedule) = (page.healed.clone(), self.schedule.get().copied());
         if !strays.is_empty() {

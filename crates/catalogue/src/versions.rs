@@ -9,7 +9,7 @@ use protocol::{
     CertificateId, Certified, Claim, Contents, DeletionId, Receipt, Saved, SectorId, Window,
 };
 
-use super::sql::{Db, Row, all, decoded, encoded, exists, first, run};
+use super::sql::{Db, Row, all, all_rows, decoded, encoded, exists, first, run};
 use super::{Catalogue, CatalogueError, Result, buckets};
 
 /// A bucket's short name, and a key in it.
@@ -212,6 +212,36 @@ pub(crate) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Ve
 
 pub(crate) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {
     decoded(db, "SELECT claim FROM claims WHERE version = ?1", (id.0,))
+}
+
+/// Those of these entries that are recorded, and have not rotted.
+pub(crate) fn entries(
+    db: Db,
+    ids: impl IntoIterator<Item = Serial>,
+) -> Result<Vec<(Serial, Name, Metadata)>> {
+    let sql = "SELECT claim FROM claims WHERE version IN ({rows})";
+    let entry = |row: &Row| {
+        let label = row.decode::<Claim>(0).ok()?.entry.label;
+        Some((Serial(label.version.cast_signed()), Name::of(&label), Metadata::of(&label).ok()?))
+    };
+    let found = all_rows(db, sql, ids.into_iter().map(|id| (id.0,)), |row| Ok(entry(row)))?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// Gives `visit` the [`entries`] whose versions a table lists, from after this one.
+pub(crate) fn for_each_page(
+    db: Db,
+    table: &str,
+    mut after: Serial,
+    mut visit: impl FnMut(Vec<(Serial, Name, Metadata)>) -> Result<()>,
+) -> Result<()> {
+    let sql = format!("SELECT version FROM {table} WHERE version > ?1 ORDER BY version LIMIT 256");
+    loop {
+        let page = all(db, &sql, (after.0,), |row| row.get(0).map(Serial))?;
+        let Some(&last) = page.last() else { return Ok(()) };
+        visit(entries(db, page)?)?;
+        after = last;
+    }
 }
 
 pub(crate) fn sectors(claim: &Claim) -> BTreeSet<SectorId> {

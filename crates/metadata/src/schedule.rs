@@ -69,6 +69,12 @@ impl Schedule {
         self.owed_from(paid, now).after(self.step)
     }
 
+    /// The window until which so many more renewals pay, if each is made in time.
+    pub fn paid_after(&self, paid: Window, renewals: u64) -> Window {
+        let more = self.step.saturating_mul(renewals.try_into().unwrap_or(u32::MAX));
+        Window(paid.0.saturating_add(more))
+    }
+
     /// The last window of the grace period of a file that is not renewed.
     pub fn grace_until(&self, paid: Window) -> Window {
         paid.after(self.grace)

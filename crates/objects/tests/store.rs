@@ -1,5 +1,7 @@
 //! A store by itself, with no S3 server and no process of its own, on a stand-in network.
 
+#[path = "store/accounts.rs"]
+mod accounts;
 #[path = "store/duplicates.rs"]
 mod duplicates;
 #[path = "store/renewals.rs"]

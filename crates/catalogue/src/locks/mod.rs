@@ -4,6 +4,7 @@
 //! of its bucket's id. So nothing that stops ordinary renewals applies to it. The price of the
 //! renewals that the lock still needs is part of its tenant's `reserved` credit.
 
+mod forecast;
 mod recording;
 mod renewing;
 
@@ -14,6 +15,7 @@ use metadata::names::{Name, Serial};
 use metadata::now_ms;
 use protocol::{Credits, LockPage, LockedVersion, Window};
 
+pub use self::forecast::LaterDues;
 pub(crate) use self::recording::{add_files, doubt, forget, forget_orphans, record, settle};
 pub use self::renewing::LockedDue;
 use super::sql::{Db, Row, all, exists, first};
@@ -27,6 +29,8 @@ pub struct LockChange {
     pub replaces: Serial,
     /// How much more credit it sets aside.
     pub set_aside: Credits,
+    /// How much of that its tenant's reserve holds for the same renewals.
+    pub from_reserve: Credits,
     /// Whether it only removes a hold or a retention, which is free.
     pub releases: bool,
 }

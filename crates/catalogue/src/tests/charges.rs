@@ -2,13 +2,15 @@
 
 use metadata::Renewed;
 use metadata::charges::{Charges, Itemised, Month, Period};
-use metadata::names::Bucket;
+use metadata::names::{Bucket, Name};
 
 use super::*;
 
 on_both! {
     charges_add_up_to_the_usage_through_a_rebuild_and_a_refund,
     what_was_charged_before_there_were_statements_is_shown_apart,
+    a_renewal_is_charged_to_its_bucket,
+    a_statement_that_is_put_back_during_a_rebuild_wipes_no_later_charge,
 }
 
 const FEBRUARY_MS: i64 = 31 * 24 * 3600 * 1000;
@@ -87,4 +89,45 @@ async fn what_was_charged_before_there_were_statements_is_shown_apart(site: Site
         let charges = catalogue.charges("lab".into(), month.parse().unwrap()).await.unwrap();
         assert_eq!(charges.earlier, earlier, "{month}");
     }
+}
+
+/// It is named as a gateway names it.
+fn renewal(version: i64, paid: u32) -> Arc<Receipt> {
+    let mut receipt = Receipt::clone(&renewals::renewal(0, &[1], paid));
+    let label = &mut receipt.claim.entry.label;
+    *label = Metadata::of(label).unwrap().into_label(Name::of_renewals(&bucket()), Serial(version));
+    Arc::new(receipt)
+}
+
+async fn a_renewal_is_charged_to_its_bucket(site: Site) {
+    let catalogue = open(&site).await;
+    let line =
+        |renewals| [(Month::of(0), "runs".into(), Charges { renewals, ..Charges::default() })];
+    catalogue.record(renewal(2, 150)).await.unwrap();
+    assert_eq!(all_charges(&catalogue).await.lines, line(7));
+
+    let as_5031f425_left_it = "UPDATE charges SET bucket = ''";
+    catalogue.db.write(|db| db.batch(as_5031f425_left_it)).await.unwrap();
+    catalogue.record(renewal(3, 200)).await.unwrap();
+    for _ in 0..2 {
+        catalogue.review(Serial(0), Window(0)).await.unwrap();
+        assert_eq!(all_charges(&catalogue).await.lines, line(14));
+    }
+}
+
+async fn a_statement_that_is_put_back_during_a_rebuild_wipes_no_later_charge(site: Site) {
+    let folder = tempfile::tempdir().unwrap();
+    let (lost, rebuilt) = (open(&file_in(&folder)).await, open(&site).await);
+    let (ended, earlier) = (receipt(1, "a", file()), renewal(2, 150));
+    for receipt in [ended, earlier.clone()] {
+        lost.record(receipt).await.unwrap();
+    }
+    let backup = lost.new_statement(Statement::default(), Window(0)).await.unwrap().unwrap();
+    for receipt in [earlier, receipt(3, "b", file()), renewal(4, 150), renewal(5, 200)] {
+        lost.record(receipt.clone()).await.unwrap();
+        rebuilt.record(receipt).await.unwrap();
+    }
+    rebuilt.restore_usage(backup).await.unwrap();
+    let statement = async |it: &Catalogue| it.new_statement(Statement::default(), Window(0)).await;
+    assert_eq!(statement(&rebuilt).await.unwrap(), statement(&lost).await.unwrap());
 }

@@ -125,7 +125,13 @@ async fn of_two_changes_to_one_lock_only_one_goes_ahead(site: Site) {
     let (catalogue, run) = join(&site).await;
     catalogue.record(receipt(1, "a", file())).await.unwrap();
     let begin = async |replaces| {
-        let change = LockChange { file: FILE, replaces, set_aside: Credits::ZERO, releases: false };
+        let change = LockChange {
+            file: FILE,
+            replaces,
+            set_aside: Credits::ZERO,
+            from_reserve: Credits::ZERO,
+            releases: false,
+        };
         let bare = Intent::bare(run, bucket().key("a"), Credits::ZERO, SectorId(0));
         let (condition, retags) = (Some(Condition::Lock(change)), Some(lock_slot(FILE)));
         catalogue.begin(Intent { condition, retags, ..bare }).await.unwrap()

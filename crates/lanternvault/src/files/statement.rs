@@ -52,8 +52,10 @@ fn table(MonthlyBill { month, price, buckets, credits, amount }: &MonthlyBill) -
         [&month.to_string(), "files", "size", "uploads", "renewals", "other", "credits", &currency];
     let mut rows = vec![heads.map(String::from)];
     rows.extend(buckets.iter().map(|line| {
+        let is_only_refunds = line.charges.renewals == 0 && line.charges.other == 0;
+        let no_bucket = if is_only_refunds { "(refunds)" } else { "(no bucket)" };
         [
-            line.bucket.clone().unwrap_or("(refunds)".into()),
+            line.bucket.clone().unwrap_or(no_bucket.into()),
             grouped(line.charges.files_saved),
             size(line.charges.bytes_saved),
             grouped(line.charges.uploads),

@@ -16,6 +16,7 @@ use proof::CHUNK_BYTES;
 use protocol::{Credits, Outlook, Profile, Quote, TenantId, Window};
 use tenants::{Authority, Bill, Roster};
 
+use self::locks::Forecasts;
 use self::reserve::Reserves;
 use crate::context::{Handles, Options};
 use crate::failure::Failure;
@@ -35,6 +36,21 @@ pub struct Accounts {
     reads: Arc<Reads>,
     least_billed_bytes: u64,
     reserves: Reserves,
+    forecasts: Forecasts,
+}
+
+/// The part of a tenant's credit that is no longer its balance.
+#[derive(Clone, Copy)]
+pub(crate) struct Taken {
+    used: Usage,
+    /// By its locks.
+    set_aside: Credits,
+}
+
+impl Taken {
+    fn total(self) -> u64 {
+        self.used.spent.0.saturating_add(self.set_aside.0)
+    }
 }
 
 impl Accounts {
@@ -55,6 +71,7 @@ impl Accounts {
             reads: reads.clone(),
             least_billed_bytes: options.least_billed_bytes,
             reserves: Reserves::default(),
+            forecasts: Forecasts::default(),
         }
     }
 
@@ -107,14 +124,13 @@ impl Accounts {
     /// What files of these sizes would cost a tenant, and what it has.
     pub async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
         let prices = sizes.iter().map(|&size_bytes| self.file_price(size_bytes).0);
-        let used = self.catalogue.usage(tenant.into()).await?;
-        let set_aside = self.catalogue.set_aside_for_locks(tenant.into()).await?;
-        let balance = Credits(self.balance(tenant, used)?.0.saturating_sub(set_aside.0));
+        let taken @ Taken { used, set_aside } = self.taken(tenant).await?;
+        let balance = self.balance(tenant, taken)?;
         Ok(Quote {
             price: Credits(prices.fold(0, u64::saturating_add)),
             balance,
             set_aside,
-            outlook: self.outlook(tenant, balance).await?,
+            outlook: self.outlook(tenant, taken).await?,
             spent: used.spent,
             stored_bytes: used.bytes,
             network: self.network.genesis().key,
@@ -131,28 +147,41 @@ impl Accounts {
         Ok(self.roster.now()?.bill(tenant, period, charges))
     }
 
-    pub(crate) fn balance(&self, tenant: &str, used: Usage) -> Result<Credits, Failure> {
-        Ok(Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)))
+    pub(crate) async fn taken(&self, tenant: &str) -> Result<Taken, Failure> {
+        let used = self.catalogue.usage(tenant.into()).await?;
+        Ok(Taken { used, set_aside: self.catalogue.set_aside_for_locks(tenant.into()).await? })
     }
 
-    async fn outlook(&self, tenant: &str, balance: Credits) -> Result<Outlook, Failure> {
+    pub(crate) fn balance(&self, tenant: &str, taken: Taken) -> Result<Credits, Failure> {
+        Ok(Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(taken.total())))
+    }
+
+    async fn outlook(&self, tenant: &str, taken: Taken) -> Result<Outlook, Failure> {
         let Some(calendar) = self.leadership.calendar() else { return Ok(Outlook::default()) };
-        Ok(self.schedule.outlook(
-            &self.dues(tenant).await?,
-            balance,
-            self.leadership.window(),
-            &calendar,
-        ))
+        let (dues, balance) = (self.dues(tenant).await?, self.balance(tenant, taken)?);
+        let mut outlook =
+            self.schedule.outlook(&dues, balance, self.leadership.window(), &calendar);
+        // A legal hold can run up a debt, which new credit pays first.
+        let debt = taken.total().saturating_sub(self.roster.now()?.credit_of(tenant).0);
+        outlook
+            .limit
+            .iter_mut()
+            .for_each(|it| it.shortfall.0 = it.shortfall.0.saturating_add(debt));
+        Ok(outlook)
     }
 
-    /// The price of renewing a tenant's files, by the window until which they are paid for.
+    /// The price of renewing a tenant's files, by the window until which they are paid for, or have
+    /// credit set aside.
     async fn dues(&self, tenant: &str) -> Result<Vec<(Window, Credits)>, Failure> {
         let totals = self.catalogue.due_totals(tenant.into()).await?;
-        let mut dues = Vec::new();
-        for totals in totals.chunk_by(|a, b| a.bucket == b.bucket) {
-            let bucket = Bucket { tenant: tenant.into(), name: totals[0].bucket.clone() };
-            if !self.reads.settings(&bucket).await?.renewal_off {
-                dues.extend(totals.iter().map(|total| (total.paid, total.price)));
+        let later = Box::pin(self.later_dues(tenant)).await?;
+        let (mut dues, mut listed) = (Vec::from_iter(later.held.clone()), later.listed.clone());
+        for total in totals {
+            *listed.entry(total.bucket).or_default().entry(total.paid).or_default() += total.price;
+        }
+        for (name, totals) in listed {
+            if !self.reads.settings(&Bucket { tenant: tenant.into(), name }).await?.renewal_off {
+                dues.extend(totals);
             }
         }
         Ok(dues)

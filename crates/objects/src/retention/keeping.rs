@@ -87,9 +87,9 @@ impl Retention {
         if !self.is_renewed(&bucket).await? {
             return Ok(());
         }
-        let used = self.catalogue.usage(bucket.tenant.clone()).await?;
+        let taken = self.accounts.taken(&bucket.tenant).await?;
         // No file is to end because the tenants' file cannot be read.
-        let mut left = self.accounts.balance(&bucket.tenant, used).unwrap_or(Credits::MAX_SUPPLY);
+        let mut left = self.accounts.balance(&bucket.tenant, taken).unwrap_or(Credits::MAX_SUPPLY);
         let (overdue_by, mut outcome) = (self.schedule.overdue_by(now), Ok(()));
         for has_lapsed in [true, false] {
             let mut after = None;

@@ -25,7 +25,7 @@ impl Retention {
     /// Changes a version's lock. Concurrent changes, at any gateways, take effect one after the other,
     /// so `change` may be called more than once.
     pub async fn change_lock<E: From<Failure>>(
-        &self,
+        self: &Arc<Self>,
         (name, file): (&Name, Serial),
         authority: &Authority,
         change: impl Fn(Lock) -> Result<Lock, E>,
@@ -41,7 +41,7 @@ impl Retention {
     }
 
     async fn try_to_change_lock<E>(
-        &self,
+        self: &Arc<Self>,
         (name, file): (&Name, Serial),
         authority: &Authority,
         change: impl Fn(Lock) -> Result<Lock, E>,
@@ -75,18 +75,33 @@ impl Retention {
         let set_aside = Credits(after.0.saturating_sub(before.0));
         let releases = (old.lock.legal_hold && !lock.legal_hold)
             || (old.lock.retention.is_some() && lock.retention.is_none());
-        // The version must not end before the job that renews it next runs.
+        // The time that an overdue lock has added must be paid for before the lock can go.
         let soon = self.schedule.overdue_by(now);
-        if !releases && version.ends <= soon {
-            self.accounts.check_credit(&name.bucket.tenant, set_aside).await?;
-            let goal = (Due { version: file, price, paid }, soon.after(1));
+        if after < before && old.paid <= soon {
+            let (retention, bucket) = (self.clone(), name.bucket.clone());
+            tokio::spawn(async move { retention.renew_locks_in(bucket, now).await });
+            return Err(Failure::Contended);
+        }
+        let is_renewed = old.was_listed && !self.reads.settings(&name.bucket).await?.renewal_off;
+        let [reserved, left] = [(old.lock, before), (lock, after)].map(|(lock, set_aside)| {
+            let due = (self.schedule.paid_after(paid, set_aside.0 / price.0.max(1)), price);
+            self.schedule.reserve((is_renewed || lock.legal_hold).then_some(due).as_slice(), now)
+        });
+        let from_reserve = Credits(reserved.0.saturating_sub(left.0));
+        let change = LockChange { file, replaces, set_aside, from_reserve, releases };
+
+        // The version must not end before its date, until the job that renews it next runs.
+        let until =
+            if lock.legal_hold { soon.after(1) } else { soon.after(1).min(lock.last_window) };
+        if !releases && version.ends < until {
+            self.accounts.check_credit(&name.bucket.tenant, change).await?;
+            let goal = (Due { version: file, price, paid }, until);
             let kept = self.keep_files(vec![goal]).await?;
             if kept.files.is_empty() {
                 return kept.outcome().and(Err(Failure::Contended));
             }
         }
 
-        let change = LockChange { file, replaces, set_aside, releases };
         let write = Write::bare(name.clone(), Kind::Lock(LockRecord { lock, paid, ..old }));
         let write = Write { condition: Some(Condition::Lock(change)), ..write };
         match self.writes.write(write, authority).await?.outcome().await {

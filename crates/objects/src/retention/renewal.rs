@@ -82,10 +82,8 @@ impl Retention {
         now: Window,
     ) -> Result<(Credits, Credits), Failure> {
         // A renewal that lands between the two looks then makes the price too low, and not too high.
-        let used = self.catalogue.usage(bucket.tenant.clone()).await?;
-        let balance = self.accounts.balance(&bucket.tenant, used)?;
-        let set_aside = self.catalogue.set_aside_for_locks(bucket.tenant.clone()).await?;
-        let balance = Credits(balance.0.saturating_sub(set_aside.0));
+        let balance =
+            self.accounts.balance(&bucket.tenant, self.accounts.taken(&bucket.tenant).await?)?;
         let mut totals = self.catalogue.due_totals(bucket.tenant.clone()).await?;
         totals.retain(|it| it.bucket == bucket.name && it.paid <= self.schedule.due_by(now));
         Ok((totals.iter().map(|it| it.price).sum(), balance))

@@ -255,9 +255,12 @@ impl Writes {
             _ => (self.accounts.price_lock(&mut kind)?, kind.retagged()),
         };
         let charge = charge + set_aside;
-        let credit = match kind {
+        let credit = match (&kind, &condition) {
             // Switching renewal off is one way to free the reserve.
-            Kind::Settings(_) => self.roster.now()?.credit_of(&name.bucket.tenant),
+            (Kind::Settings(_), _) => self.roster.now()?.credit_of(&name.bucket.tenant),
+            (_, &Some(Condition::Lock(change))) => {
+                Box::pin(self.accounts.credit_for_lock(&name.bucket.tenant, charge, change)).await?
+            }
             _ => Box::pin(self.accounts.credit_above_reserve(&name.bucket.tenant, charge)).await?,
         };
         let intent = Intent {

@@ -74,12 +74,7 @@ async fn a_duplicate_is_kept_while_nothing_can_be_charged_although_the_other_cop
         world.sectors.get_mut(&second).unwrap().ends = ends;
         (world.window.0, world.free_pads) = (ends.0 - 9, 0);
     });
-    // A renewal that is in flight for good.
-    let site = Site::Sqlite(home.join("catalogue.sqlite"));
-    site.run_sql(
-        "INSERT INTO intents VALUES (1, 0, 'lab', '', CAST('runs' AS BLOB), x'', 0, 0, 0, 0)",
-    )
-    .unwrap();
+    renewals::block_charges(&home);
     run(&standin, &home, async |_| until_all_outlast(&standin, &[second], ends).await).await;
 }
 

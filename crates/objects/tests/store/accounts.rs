@@ -1,0 +1,135 @@
+//! Sums that must take account of locks.
+
+use metadata::lock::Lock;
+use metadata::names::Serial;
+use metadata::{File, Metadata};
+use protocol::{Quote, Window};
+
+use super::renewals::{claim_of, until};
+use super::*;
+
+fn held() -> Lock {
+    Lock { legal_hold: true, ..Lock::default() }
+}
+
+/// Saves a file that is billed for so many bytes, and gives the price of renewing it.
+async fn save(store: &Store, key: &str, size_bytes: u64, lock: Lock) -> Credits {
+    write(store, key, Kind::File(File { size_bytes, lock, ..File::default() }), Some(b"bytes"))
+        .await;
+    Metadata::of(&claim_of(store, key).await.entry.label).unwrap().rent.unwrap().renewal_price
+}
+
+async fn quote(store: &Store) -> Quote {
+    store.leadership.confirm_lease().await.unwrap();
+    store.accounts.quote(&fixtures::bucket().tenant, &[]).await.unwrap()
+}
+
+async fn leave_only(balance: Credits, store: &Store, folder: &Path) {
+    let excess = quote(store).await.balance - balance;
+    let debit = |tenants: &mut Tenants| tenants.debit(&fixtures::bucket().tenant, excess);
+    Tenants::edit(&folder.join("tenants.toml"), debit).unwrap();
+    until("the debit", async || quote(store).await.balance == balance).await;
+}
+
+async fn set_lock(store: &Store, key: &str, lock: Lock) -> Result<(), Failure> {
+    let file = Serial(claim_of(store, key).await.entry.label.version.cast_signed());
+    store.leadership.confirm_lease().await.unwrap();
+    let name = fixtures::bucket().key(key);
+    store.retention.change_lock((&name, file), &Authority::default(), |_| Ok(lock)).await
+}
+
+#[tokio::test]
+async fn a_forecast_is_the_same_whether_or_not_a_file_is_held() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let price = save(store, "large", 1 << 30, Lock::default()).await;
+        save(store, "small", 1 << 20, Lock::default()).await;
+        leave_only(Credits(price.0 * 5 / 2), store, folder.path()).await;
+        let before = quote(store).await.outlook;
+        set_lock(store, "large", held()).await.unwrap();
+        let after = quote(store).await.outlook;
+        let [unheld, held] = [before, after].map(|it| it.limit.unwrap().lasts_until.0);
+        assert!(u128::from(unheld.abs_diff(held)) < standin.genesis.profile.window().as_millis());
+        assert_eq!(after.renewal_price, before.renewal_price);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn credit_that_a_lock_has_set_aside_keeps_no_other_file() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let sector_of = async |store: &Store, key| claim_of(store, key).await.record.place.sector;
+    let unpaid = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        save(store, "unpaid", 1 << 30, Lock::default()).await;
+        sector_of(store, "unpaid").await
+    });
+    let unpaid = unpaid.await;
+    let funded = run(&standin, &home, async |store| {
+        let price = save(store, "funded", 1 << 20, Lock::default()).await;
+        standin.change(|world| world.window.0 = standin.genesis.profile.term_windows / 2);
+        (price, sector_of(store, "funded").await)
+    });
+    let (price, funded) = funded.await;
+    run(&standin, &home, async |store| {
+        store.leadership.confirm_lease().await.unwrap();
+        save(store, "held", 1 << 32, held()).await;
+        leave_only(price, store, folder.path()).await;
+    })
+    .await;
+
+    let ends = |id| standin.world.borrow().sectors[&id].ends;
+    let before = [unpaid, funded].map(ends);
+    standin.change(|world| world.window = Window(standin.genesis.profile.term_windows - 9));
+    renewals::block_charges(&home);
+    let after_grace = |ends: Window| ends.after(standin.genesis.profile.term_windows / 4);
+    run(&standin, &home, async |store| {
+        let name = fixtures::bucket().key("funded");
+        let known_end = async || store.reads.version(&name, None).await.unwrap().unwrap().ends;
+        until("the funded file is kept", async || {
+            known_end().await > before[1] && ends(funded) > after_grace(before[1])
+        })
+        .await;
+        store.leadership.confirm_lease().await.unwrap();
+        assert!(ends(unpaid) < after_grace(before[0]), "an unpaid file is kept for nothing");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_brief_hold_pays_for_the_time_that_it_adds() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let price = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let off = metadata::settings::Settings { renewal_off: true, ..Default::default() };
+        write(store, "", Kind::Settings(off.into()), None).await;
+        save(store, "file", 1 << 30, Lock::default()).await
+    });
+    let price = price.await;
+    standin.change(|world| world.window = Window(standin.genesis.profile.term_windows - 9));
+    run(&standin, &home, async |store| {
+        write(store, "other", fixtures::file(), Some(b"some bytes")).await;
+        let before = quote(store).await.spent;
+        set_lock(store, "file", held()).await.unwrap();
+        set_lock(store, "file", Lock::default()).await.unwrap();
+        assert_eq!((quote(store).await.spent - before).0 / price.0, 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_hold_can_take_the_credit_that_was_reserved_for_its_own_file() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let price = save(store, "file", 1 << 30, Lock::default()).await;
+        leave_only(Credits(price.0 * 3 / 2), store, folder.path()).await;
+    })
+    .await;
+    standin.change(|world| world.window = Window(standin.genesis.profile.term_windows / 3 * 2));
+    run(&standin, &home, async |store| set_lock(store, "file", held()).await.unwrap()).await;
+}

@@ -1,0 +1,15 @@
+# The forecast of a lab's credit left out its locked files
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A lab with a large file under a legal hold was told that its credit would keep its files for 28 terms. The hold's renewals used it up, and another file ended after 1.5.
+
+**The cause.** The forecast summed only the ordinary class of dues. A hold sets aside one renewal at a time, and takes each later one from the balance, as does a listed file after its retention's date.
+
+**The fix.** The forecast and the reserve count each such version from the window until which its lock has paid. The warning's sum also includes a hold's debt. Treating all locked versions as renewed for ever, from the existing totals, was rejected: a long retention's credit would hide a hold's drain. A new table of totals would have needed a migration.
+
+The reserve made the opposite mistake too. A lock was refused because the reserve held the price of the very renewal that the lock would set aside. It may now take that part.
+
+**Tested by** `a_forecast_is_the_same_whether_or_not_a_file_is_held` and `a_hold_can_take_the_credit_that_was_reserved_for_its_own_file`, in `objects`.
+
+**The cost.** A forecast reads a row for each locked version. For a tenant with over 1,000 it is made once a window, in the background, so it can lag. That tenant's first write or quote after a start waits for it. Any other tenant's writes make one more query each slot.
