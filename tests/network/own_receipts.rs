@@ -110,6 +110,7 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
         // Neither a copy elsewhere nor an earlier refusal counts as the lab's consent.
         rig.cli(["get", "s3://lab/file", "elsewhere"]).await.ok();
         assert!(fs::read(rig.path("elsewhere")).unwrap() == *bytes);
+        fs::remove_file(rig.path("elsewhere")).unwrap();
     }
     assert!(rig.path("other").exists());
 
