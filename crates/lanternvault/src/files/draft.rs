@@ -7,14 +7,14 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use client::Checker;
+use client::s3::Stamp;
 use futures::{Stream, TryStreamExt};
 use protocol::Receipt;
 use rustix::fs::OFlags;
 use tokio::io::AsyncWriteExt;
 
 use super::attributes::Attributes;
-use super::lab_key::LabKey;
+use super::goal::Goal;
 use super::progress::Share;
 use super::receipt::check_file_with_key;
 use crate::options::check_replaceable;
@@ -72,6 +72,13 @@ impl<'a> Draft<'a> {
         Ok(Self { goal, path, attributes, size_bytes, whole_bytes, file: file.into() })
     }
 
+    /// Whether its folder takes names that differ only in case for the same, as on exFAT.
+    pub(super) fn ignores_case(&self) -> bool {
+        self.path
+            .with_file_name(self.path.file_name().unwrap_or_default().to_ascii_uppercase())
+            .exists()
+    }
+
     pub(super) async fn extend(
         &mut self,
         bytes: impl Stream<Item = Result<Bytes>>,
@@ -91,16 +98,17 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Gives the file its name if it passes its check, and throws it away if not.
+    /// Gives the file its name if it passes its check, and throws it away if not. `replaced` is the
+    /// stamp that the file of that name had when it was judged, if there was one.
     pub(super) async fn finish(
         self,
         receipt: Receipt,
-        checker: &Checker,
-        key: &LabKey,
+        goal: &Goal<'_>,
+        replaced: Option<Stamp>,
     ) -> Result<Receipt> {
         let (synced, checked) = tokio::join!(
             self.file.sync_all(),
-            check_file_with_key(receipt, checker, &self.path, key)
+            check_file_with_key(receipt, goal.checker, &self.path, goal.key)
         );
         synced.with_context(|| cannot_write(self.goal))?;
         if checked.is_err() {
@@ -108,6 +116,10 @@ impl<'a> Draft<'a> {
         }
         let receipt =
             checked.context("what arrived fails its check and was not kept; try again")?;
+        if let Err(error) = goal.check_accepted(&receipt, Some(&self.path)).await {
+            fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+            return Err(error);
+        }
         let file = self.file.try_clone().await?.into_std().await;
         // The check and the renaming both go by name.
         let [written, named] = [file.metadata()?, self.path.symlink_metadata()?];
@@ -116,6 +128,11 @@ impl<'a> Draft<'a> {
             "its draft was replaced meanwhile, so it was not kept; try again"
         );
         let timed = self.attributes.restore_time(&file);
+        ensure!(
+            Stamp::of(self.goal).ok().is_none_or(|now| Some(now) == replaced),
+            "{} was written to meanwhile, so it was left as it is",
+            self.goal.display()
+        );
         fs::rename(&self.path, self.goal).with_context(|| cannot_write(self.goal))?;
         // The mode comes last, since a read-only draft could not be taken up again.
         if let Err(error) = timed.and(self.attributes.restore_mode(&file)) {

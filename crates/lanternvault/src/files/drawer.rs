@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use super::Place;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::kept::{
-    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks, read_checked,
-    stem_of,
+    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks, path_of_version,
+    read_checked, stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::tenants::{Owner, PIN, describe, leave_unpinned, tenant_of};
@@ -405,7 +405,7 @@ impl Drawer {
     }
 
     fn path_of_version(&self, file: &Place, version: u64, ending: &str) -> PathBuf {
-        self.path_of(file).with_added_extension(format!("{}.{ending}", VersionId(version)))
+        path_of_version(&self.path_of(file), version, ending)
     }
 
     fn path_of(&self, place: &Place) -> PathBuf {

@@ -1,13 +1,13 @@
 //! `get`. A file gets its name only once it is whole, synced and checked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use client::Reader;
-use client::s3::Listed;
+use client::s3::{Listed, Stamp};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::{Peer, Receipt};
 use tokio::sync::OnceCell;
@@ -16,6 +16,7 @@ use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
 use super::drawer::MISSING;
+use super::goal::Goal;
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
 use super::place::{Place, Source, is_marker};
@@ -44,7 +45,8 @@ pub(crate) struct Get {
     // journal/reading-without-verifiers.md.
     #[arg(long = "node", value_name = "KEY@HOST:PORT", value_parser = values::peer)]
     nodes: Vec<Peer>,
-    /// Take what the gateway shows as true, even if your own receipts are for other bytes or more files.
+    /// Take what the gateway shows as true, even if your own receipts are for other bytes or more files,
+    /// and replace local files that are saved nowhere.
     // It lets you take a colleague's overwrite or deletion. Off by default, since a gateway could
     // otherwise roll a file back over your own copy. Use it once you know that the change was
     // meant. The gain was not measured. See journal/bug-rollback-unnoticed.md.
@@ -112,7 +114,7 @@ impl Get {
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = Transfer::new(&drawer.checker, sizes, out);
         let turns = Turns::new(DOWNLOADS_AT_ONCE);
-        let reader = OnceCell::new();
+        let (reader, spellings) = (OnceCell::new(), Spellings::of(&listed_keys));
         let downloads = stream::iter(&files).map(async |listed| {
             let _turn = turns.take(listed.size_bytes.unwrap_or_default()).await;
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
@@ -139,7 +141,7 @@ impl Get {
                     "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
                 );
                 own.inspect(|own| transfer.progress.aside(|| own.warn_if_back(&shown)));
-                let spared = own.filter(|_| !self.accept_changes).map(|own| &own.receipt);
+                spellings.check_told_apart(&file.key, &path, &shown)?;
                 let encrypted = self.key.cipher(&shown, 0)?.map(|_| shown.claim.clone());
                 let rest = async |start| {
                     let Some(claim) = &encrypted else {
@@ -153,8 +155,8 @@ impl Get {
                         .err_into()
                         .right_stream())
                 };
-                let (done, shown) =
-                    fetch(shown, spared, rest, &path, &self.key, &transfer, share).await?;
+                let goal = self.goal(&path, own, &transfer);
+                let (done, shown) = fetch(shown, rest, &goal, &transfer, share).await?;
                 let kept = match self.may_keep(&shown, own, &path, &transfer).await {
                     true => Some(accept(&drawer, &shown, own).await?),
                     false => None,
@@ -193,6 +195,7 @@ impl Get {
         let size = |own: &Own| own.receipt.claim.entry.size_bytes();
         let transfer = Transfer::new(&checker, files.iter().map(|(_, own)| size(own)), out);
         let names = files.iter().map(|(name, _)| name.as_str()).collect();
+        let spellings = Spellings::of(&names);
         let downloads = stream::iter(&files).map(async |(name, own)| {
             let (receipt, end) = (&own.receipt, size(own));
             let share = transfer.progress.share(end);
@@ -203,8 +206,9 @@ impl Get {
             let fetched = async {
                 check_not_a_folder(name, &names)?;
                 let path = within(&self.path, name)?;
-                let (done, _) =
-                    fetch(receipt.clone(), None, rest, &path, &self.key, &transfer, share).await?;
+                spellings.check_told_apart(name, &path, receipt)?;
+                let goal = self.goal(&path, Some(own), &transfer);
+                let (done, _) = fetch(receipt.clone(), rest, &goal, &transfer, share).await?;
                 transfer.show(done, &path, receipt, Some(&own.path))
             };
             let file = || format!("{} ({})", Place::of(receipt), own.path.display());
@@ -229,11 +233,8 @@ impl Get {
         let fetched = async {
             let share = transfer.progress.share(end);
             let own = drawer.own_like(&receipt);
-            // An older receipt is how a lab goes back. A newer one may be straight from a gateway.
-            let spared = own.as_ref().filter(|own| !self.accept_changes && !own.outdates(&receipt));
-            let spared = spared.map(|own| &own.receipt);
-            let (done, receipt) =
-                fetch(receipt.clone(), spared, rest, &path, &self.key, &transfer, share).await?;
+            let goal = self.goal(&path, own.as_ref(), &transfer);
+            let (done, receipt) = fetch(receipt.clone(), rest, &goal, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
@@ -259,6 +260,16 @@ impl Get {
             return false;
         }
         true
+    }
+
+    fn goal<'a>(
+        &'a self,
+        path: &'a Path,
+        own: Option<&'a Own>,
+        transfer: &'a Transfer,
+    ) -> Goal<'a> {
+        let (is_named, accepts_changes) = (path == self.path, self.accept_changes);
+        Goal { path, is_named, accepts_changes, own, key: &self.key, checker: &transfer.checker }
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {
@@ -288,6 +299,26 @@ fn check_not_a_folder(name: &str, all: &BTreeSet<&str>) -> Result<()> {
     Ok(())
 }
 
+/// The first of each group of names that differ only in case.
+struct Spellings<'a>(HashMap<String, &'a str>);
+
+impl<'a> Spellings<'a> {
+    fn of(names: &BTreeSet<&'a str>) -> Self {
+        Self(names.iter().rev().map(|name| (name.to_uppercase(), *name)).collect())
+    }
+
+    /// On a disk that ignores case, only the first of a group is fetched.
+    fn check_told_apart(&self, name: &str, path: &Path, receipt: &Receipt) -> Result<()> {
+        let first = self.0.get(&name.to_uppercase()).unwrap_or(&name);
+        ensure!(
+            *first == name || !Draft::open(path, receipt)?.ignores_case(),
+            "this disk ignores case, and would take it for `{first}`: fetch it by itself, to \
+             another name"
+        );
+        Ok(())
+    }
+}
+
 /// Whoever chose a name must not get to write outside the folder, nor over another file.
 fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     let plain = name.split('/').all(|it| !matches!(it, "" | "." | "..") && !is_draft_name(it));
@@ -304,45 +335,24 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(folder.join(name))
 }
 
-/// Whether the file at `path` has exactly the bytes of this receipt.
-async fn holds(path: &Path, receipt: &Receipt, key: &LabKey, transfer: &Transfer) -> bool {
-    let size_bytes = receipt.claim.entry.size_bytes();
-    path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
-        && check_file_with_key(receipt.clone(), &transfer.checker, path, key).await.is_ok()
-}
-
-/// Asks `rest` only for what is not here yet. A file with the bytes of `spared` is not replaced.
-/// The receipt must have been verified.
+/// Asks `rest` only for what is not here yet. The receipt must have been verified.
 async fn fetch<S: Stream<Item = Result<Bytes>>>(
     receipt: Receipt,
-    spared: Option<&Receipt>,
     rest: impl AsyncFnOnce(u64) -> Result<S>,
-    path: &Path,
-    key: &LabKey,
+    goal: &Goal<'_>,
     transfer: &Transfer,
     share: Share<'_>,
 ) -> Result<(Done, Receipt)> {
-    let size_bytes = receipt.claim.entry.size_bytes();
+    let (Goal { path, key, .. }, size_bytes) = (goal, receipt.claim.entry.size_bytes());
     // A draft that is whole would otherwise fail its check for want of the key, and be thrown away.
     key.cipher(&receipt, 0)?;
-    if holds(path, &receipt, key, transfer).await {
+    let replaced = Stamp::of(path).ok();
+    if goal.holds(&receipt).await {
         share.skip(size_bytes);
         return Ok((Done::Skipped, receipt));
     }
-    if let Some(own) = spared.filter(|own| likeness(own, &receipt) != Likeness::Same) {
-        if path.exists() {
-            let advice =
-                "cannot tell if this would replace your own copy, so pass --accept-changes";
-            key.cipher(own, 0).context(advice)?;
-        }
-        ensure!(
-            !holds(path, own, key, transfer).await,
-            "version {} has other bytes than your own copy, so {} was left \
-             as it is. If it was meant to be overwritten, pass --accept-changes; if not, `put` it again",
-            receipt.claim.entry.label.version_id(),
-            path.display()
-        );
-    }
+    goal.check_accepted(&receipt, None).await?;
+    goal.check_nothing_is_lost().await?;
     if Attributes::in_receipt(&receipt).is_link() {
         let warning = format!(
             "warning: {} was a symbolic link, and is fetched as a file that holds its target",
@@ -360,7 +370,7 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
             |bytes: Bytes| cipher.as_mut().map_or(bytes.clone(), |it| it.applied_to(&bytes).into());
         draft.extend(rest(draft.size_bytes).await?.map_ok(plaintext), &share).await?;
     }
-    Ok((Done::Fetched, draft.finish(receipt, &transfer.checker, key).await?))
+    Ok((Done::Fetched, draft.finish(receipt, goal, replaced).await?))
 }
 
 #[cfg(test)]

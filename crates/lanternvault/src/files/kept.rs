@@ -12,7 +12,7 @@ use std::{fs, io};
 use anyhow::{Result, anyhow};
 use client::Checker;
 use client::s3::Credentials;
-use protocol::{DeletionId, Receipt, TenantId};
+use protocol::{DeletionId, Receipt, TenantId, VersionId};
 use walkdir::WalkDir;
 
 use super::Place;
@@ -56,6 +56,15 @@ pub(super) struct Scan {
 impl Own {
     pub(super) fn version(&self) -> u64 {
         self.receipt.claim.entry.label.version
+    }
+
+    /// The receipts of all its versions that can be read, the one that counts first.
+    pub(super) fn all_receipts(&self, checker: &Checker) -> impl Iterator<Item = Receipt> {
+        let others = self.versions.iter().rev().filter(|version| **version != self.version());
+        let others = others.filter_map(|version| {
+            read_checked(&path_of_version(&stem_of(&self.path), *version, "receipt"), checker).ok()
+        });
+        std::iter::once(self.receipt.clone()).chain(others)
     }
 
     /// The id of an `rm` that may or may not have deleted it.
@@ -150,6 +159,11 @@ pub(super) fn deletion_marks() -> Vec<String> {
 /// A receipt's path without its version and ending.
 pub(super) fn stem_of(path: &Path) -> PathBuf {
     path.with_extension("").with_extension("")
+}
+
+/// Where one version's receipt is, or a mark beside it.
+pub(super) fn path_of_version(stem: &Path, version: u64, ending: &str) -> PathBuf {
+    stem.with_added_extension(format!("{}.{ending}", VersionId(version)))
 }
 
 fn is_receipt(path: &Path) -> bool {

@@ -9,6 +9,7 @@ mod dates;
 mod draft;
 mod drawer;
 mod get;
+mod goal;
 mod kept;
 mod keyless;
 mod lab_key;

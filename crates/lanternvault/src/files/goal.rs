@@ -1,0 +1,79 @@
+//! Where `get` puts a file, and whether it may replace what is there.
+
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use client::Checker;
+use protocol::Receipt;
+
+use super::contents::{Likeness, likeness};
+use super::kept::Own;
+use super::lab_key::LabKey;
+use super::receipt::check_file_with_key;
+
+pub(super) struct Goal<'a> {
+    pub(super) path: &'a Path,
+    /// Whether the user gave this very path, and not a folder around it.
+    pub(super) is_named: bool,
+    pub(super) accepts_changes: bool,
+    /// What the lab's receipts say of the file that is being fetched.
+    pub(super) own: Option<&'a Own>,
+    pub(super) key: &'a LabKey,
+    pub(super) checker: &'a Checker,
+}
+
+impl Goal<'_> {
+    /// Whether the file that is there has exactly the bytes of this receipt.
+    pub(super) async fn holds(&self, receipt: &Receipt) -> bool {
+        self.has_bytes_of(self.path, receipt).await
+    }
+
+    async fn has_bytes_of(&self, path: &Path, receipt: &Receipt) -> bool {
+        let size_bytes = receipt.claim.entry.size_bytes();
+        path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
+            && check_file_with_key(receipt.clone(), self.checker, path, self.key).await.is_ok()
+    }
+
+    /// Fails if a file that the user did not name is there, and no receipt could bring it back.
+    pub(super) async fn check_nothing_is_lost(&self) -> Result<()> {
+        let is_file = self.path.symlink_metadata().is_ok_and(|it| it.is_file());
+        if !is_file || self.is_named || self.accepts_changes {
+            return Ok(());
+        }
+        for receipt in self.own.iter().flat_map(|own| own.all_receipts(self.checker)) {
+            if self.holds(&receipt).await {
+                return Ok(());
+            }
+        }
+        bail!(
+            "{} has bytes that none of your receipts for this file is for, so it was left as it is. \
+             `put` it or move it away, or pass --accept-changes to replace it",
+            self.path.display()
+        )
+    }
+
+    /// Fails if a version that the lab has not accepted would replace a file. Where only the bytes
+    /// can tell whether it is a change, this passes until it is given them as `fetched`.
+    pub(super) async fn check_accepted(
+        &self,
+        shown: &Receipt,
+        fetched: Option<&Path>,
+    ) -> Result<()> {
+        // An older receipt is how a lab goes back. A newer one may be straight from a gateway.
+        let own = self.own.filter(|own| !self.accepts_changes && !own.outdates(shown));
+        let Some(own) = own.filter(|_| self.path.is_file()) else { return Ok(()) };
+        let is_same = match (likeness(&own.receipt, shown), fetched) {
+            (Likeness::Same, _) | (Likeness::Unknown, None) => true,
+            (Likeness::Unknown, Some(fetched)) => self.has_bytes_of(fetched, &own.receipt).await,
+            (Likeness::Older | Likeness::Different, _) => false,
+        };
+        ensure!(
+            is_same,
+            "version {} has other bytes than your own receipt, so {} was left as it is. If it was \
+             meant to be overwritten, pass --accept-changes; if not, `put` it again",
+            shown.claim.entry.label.version_id(),
+            self.path.display()
+        );
+        Ok(())
+    }
+}
