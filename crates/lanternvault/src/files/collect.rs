@@ -2,11 +2,8 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
@@ -196,7 +193,8 @@ impl Collector {
         let (own, copy) = (self.kept.files.get(&file.key), self.copies.get(&file.key));
         // A gateway that rescues a file keeps its version, so only the proofs show the need of a
         // new receipt.
-        if let Some(own) = own.filter(|own| is_up_to_date(own, listed, copy))
+        if let Some(own) = own.filter(|own| is_up_to_date(own, listed))
+            && self.is_for_copy(own, copy).await
             && self.is_kept(&own.receipt).await?
         {
             let (path, is_checked_against_data) = (own.path.clone(), !own.is_unchecked);
@@ -228,6 +226,12 @@ impl Collector {
                 bail!("no replica of it is being proved, so keep your own copy: `audit` says why")
             }
         }
+    }
+
+    /// The bytes are read each time. No date shows that a file is the one that was compared before:
+    /// a folder can be moved into its place, and a write to a mapped page may change no date at all.
+    async fn is_for_copy(&self, own: &Own, copy: Option<&Local>) -> bool {
+        copy.is_none() || (!own.is_unchecked && self.check(own.receipt.clone(), copy).await.is_ok())
     }
 
     async fn check(&self, shown: Receipt, copy: Option<&Local>) -> Result<Receipt> {
@@ -264,30 +268,19 @@ impl Collector {
             let (drawer, own) = (self.drawer.clone(), own.cloned());
             daemon::blocking(move || drawer.accept_unchecked(&shown, own.as_ref())).await?
         };
-        if has_copy && own.is_some_and(|own| own.path == path) {
-            // If this fails, the next run only compares the file again.
-            _ = File::open(&path).and_then(|it| it.set_modified(SystemTime::now()));
-        }
         Ok(Collected { path, was_here: false, is_checked_against_data })
     }
 }
 
-/// Whether the lab's receipt is for the listed version, and was checked after its copy last changed.
-fn is_up_to_date(own: &Own, listed: &Listed, copy: Option<&Local>) -> bool {
+/// Whether the lab's receipt is for the listed version.
+fn is_up_to_date(own: &Own, listed: &Listed) -> bool {
     let entry = &own.receipt.claim.entry;
     let is_listed = Metadata::of(&entry.label).is_ok_and(|saved| {
         let etag = listed.etag.as_deref().map(|it| it.trim_matches('"'));
         listed.modified.map(|it| it.as_second()) == Some(saved.modified_ms / 1000)
             && etag == saved.kind.file().map(|file| file.etag.as_str())
     });
-    // No program can set a file's ctime back, as `cp -p` does its mtime.
-    let is_compared = |copy: &Local| match (copy.path.metadata(), own.path.metadata()) {
-        (Ok(copy), Ok(receipt)) if !own.is_unchecked && copy.len() == entry.size_bytes() => {
-            (copy.ctime(), copy.ctime_nsec()) < (receipt.mtime(), receipt.mtime_nsec())
-        }
-        _ => false,
-    };
-    is_listed && !own.is_deleted && copy.is_none_or(is_compared)
+    is_listed && !own.is_deleted
 }
 
 impl Collected {
