@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::Checker;
-use client::s3::{Listed, S3};
+use client::s3::{Listed, S3, S3Error};
 use jiff::Timestamp;
 use protocol::{DeletionId, Form, NetworkKey, Receipt, Sha256, VersionId};
 use serde::{Deserialize, Serialize};
@@ -265,17 +265,12 @@ impl OwnDrawer {
     /// Whether the lab itself deleted a file that the gateway does not list. An `rm` that had no
     /// answer counts only if a tombstone has its id.
     pub(super) async fn is_own_deletion(&self, own: &Own, s3: &S3) -> bool {
-        let Some(id) = own.pending_deletion().filter(|_| !own.is_deleted) else {
-            return own.is_deleted;
-        };
-        let file = Place::of(&own.receipt);
-        let ids = s3.deletion_ids(&file.bucket, &file.key).await;
-        let has_arrived = ids.is_ok_and(|ids| ids.contains(&id));
+        let has_arrived = has_arrived(own, s3).await == Ok(true);
         if has_arrived {
             // If this fails, the next command asks again.
             _ = self.note_deletion(own);
         }
-        has_arrived
+        own.is_deleted || has_arrived
     }
 
     /// The files that the lab has saved and not deleted, and that the gateway does not list.
@@ -411,6 +406,13 @@ impl Drawer {
     fn path_of(&self, place: &Place) -> PathBuf {
         self.folder.join(filed_as(place))
     }
+}
+
+/// Whether a tombstone has the id of an `rm` whose outcome is not recorded.
+pub(super) async fn has_arrived(own: &Own, s3: &S3) -> Result<bool, S3Error> {
+    let Some(id) = own.pending_deletion().filter(|_| !own.is_deleted) else { return Ok(false) };
+    let file = Place::of(&own.receipt);
+    Ok(s3.deletion_ids(&file.bucket, &file.key).await?.contains(&id))
 }
 
 /// Where in a drawer a file's receipts are, but for their versions and endings. A part of a key that

@@ -1,15 +1,15 @@
 //! `rm`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::{Listed, S3};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{DrawerOption, OwnDrawer};
+use super::drawer::{DrawerOption, OwnDrawer, has_arrived};
 use super::kept::Own;
 use super::progress::Progress;
 use super::retry::despite_refusals;
@@ -52,7 +52,12 @@ impl Remove {
             none if none.is_empty() && wanted != place => place.everything(&s3).await,
             all => Ok(all),
         });
-        let mut files = place.require_some(all.await.with_context(|| place.to_string())?)?;
+        let files = all.await.with_context(|| place.to_string())?;
+        let own = drawer.as_ref().map(|it| it.own(place).despite_damage()).unwrap_or_default();
+        if let Some(drawer) = &drawer {
+            settle_earlier_attempts(&s3, drawer, &own, &files).await?;
+        }
+        let mut files = place.require_some(files)?;
         let is_in_folder = |file: &Listed| place.is_folder() || file.key != place.key;
         files.retain(|file| is_in_folder(file) == self.recursive);
         match self.recursive {
@@ -64,13 +69,9 @@ impl Remove {
                 )
             }
         }
-        let own = match &drawer {
-            Some(drawer) => {
-                drawer.confirm_tenant(&s3, place, &files).await?;
-                drawer.own(place).despite_damage()
-            }
-            None => BTreeMap::new(),
-        };
+        if let Some(drawer) = &drawer {
+            drawer.confirm_tenant(&s3, place, &files).await?;
+        }
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
         let deletions = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
@@ -94,6 +95,29 @@ impl Remove {
         }
         Ok(())
     }
+}
+
+/// Records the deletions that an interrupted `rm` sent and did not see through. Their files are no
+/// longer listed, so nothing else here would come to them.
+async fn settle_earlier_attempts(
+    s3: &S3,
+    drawer: &OwnDrawer,
+    own: &BTreeMap<String, Own>,
+    files: &[Listed],
+) -> Result<()> {
+    let listed = BTreeSet::from_iter(files.iter().map(|file| &file.key));
+    let unlisted = own.iter().filter(|(key, _)| !listed.contains(key));
+    let settle = async |(key, own): (&String, &Own)| {
+        let settled = despite_refusals(async || has_arrived(own, s3).await).await;
+        match settled
+            .with_context(|| format!("cannot tell whether an earlier `rm` deleted {key}"))?
+        {
+            true => drawer.note_deletion(own),
+            false => Ok(()),
+        }
+    };
+    stream::iter(unlisted).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, settle).await?;
+    drawer.sync()
 }
 
 /// The deletion's id is on disk before it is sent, so that a later command can learn its outcome.
