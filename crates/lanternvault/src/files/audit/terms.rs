@@ -15,8 +15,8 @@ use crate::files::dates::timestamp;
 pub(super) struct Terms {
     pub(super) renewal_is_on: Option<bool>,
     pub(super) credit_lasts_until: Option<Timestamp>,
-    /// Whether the credit falls short of the next renewal of every file.
-    is_credit_short: bool,
+    /// Whether the credit falls short of the next renewal of every file. A limited key is not told.
+    is_credit_short: Option<bool>,
     /// By URL.
     ends: HashMap<String, Timestamp>,
 }
@@ -28,14 +28,14 @@ impl Terms {
             place.list(async |prefix| s3.dated_survey(&place.bucket, prefix, "").await),
             s3.account()
         );
-        let limit = account.ok().and_then(|it| it.outlook.limit);
+        let limit = account.ok().map(|it| it.outlook.limit);
         let ends = listing.unwrap_or_default().files.into_iter().filter_map(|file| {
             Some((place.with_key(file.key).to_string(), timestamp(file.ends?)?))
         });
         Self {
             renewal_is_on: renewal.ok().map(|it| it.is_on),
-            credit_lasts_until: limit.and_then(|it| timestamp(it.lasts_until)),
-            is_credit_short: limit.is_some_and(|it| it.shortfall > Credits::ZERO),
+            credit_lasts_until: limit.flatten().and_then(|it| timestamp(it.lasts_until)),
+            is_credit_short: limit.map(|it| it.is_some_and(|it| it.shortfall > Credits::ZERO)),
             ends: ends.collect(),
         }
     }
@@ -46,8 +46,11 @@ impl Terms {
             None => Renewal::Unknown,
             Some(_) if !file.listed => Renewal::Unlisted,
             Some(false) => Renewal::Off,
-            Some(true) if self.is_credit_short => Renewal::ShortOfCredit,
-            Some(true) => Renewal::On,
+            Some(true) => match self.is_credit_short {
+                None => Renewal::Unknown,
+                Some(true) => Renewal::ShortOfCredit,
+                Some(false) => Renewal::On,
+            },
         };
         (self.ends.get(&file.url).copied(), renewal)
     }
