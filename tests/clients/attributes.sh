@@ -10,6 +10,8 @@ has() { test "$(stat --format "$1" "$2")" = "$3"; }
 "$LANTERNVAULT" put in/small "s3://$BUCKET/ours"
 rclone copyto "lanternvault:$BUCKET/ours" copied
 has %.2Y copied 1000000000.25
+rclone copyto --metadata "lanternvault:$BUCKET/ours" with-mode
+has %a with-mode 750
 rclone copyto --metadata in/small "lanternvault:$BUCKET/rclone"
 
 mkdir mount

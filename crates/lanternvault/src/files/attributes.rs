@@ -12,7 +12,8 @@ use rustix::fs::FileType;
 
 /// Seconds since 1970, with a decimal fraction.
 const MTIME: &str = "x-amz-meta-mtime";
-/// All of `st_mode`. We write it in decimal, as s3fs does. `rclone --metadata` writes it in octal.
+/// All of `st_mode`. s3fs writes it in decimal, and `rclone --metadata` in octal. Both read octal
+/// with a leading zero, so we write that.
 const MODE: &str = "x-amz-meta-mode";
 
 /// What is missing or malformed is `None`, and is left as any new file has it.
@@ -37,7 +38,7 @@ impl Attributes {
 
     pub(super) fn headers(self) -> Vec<(&'static str, String)> {
         let modified = self.modified.map(|time| (MTIME, format_time(time)));
-        modified.into_iter().chain(self.mode.map(|mode| (MODE, mode.to_string()))).collect()
+        modified.into_iter().chain(self.mode.map(|mode| (MODE, format!("0{mode:o}")))).collect()
     }
 
     /// s3fs saves a symbolic link as a file that holds its target.
