@@ -41,7 +41,7 @@ async fn requests_for_files(rig: &Rig, args: &[&str]) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_names(ran: &Ran, failure: &str) {
+pub(crate) fn assert_names(ran: &Ran, failure: &str) {
     assert!(!ran.succeeded && ran.stderr.contains(failure), "{}", ran.stderr);
 }
 
@@ -157,4 +157,17 @@ async fn a_file_under_a_labs_key_is_checked_with_that_key_and_is_never_put_witho
     let collect = ["receipts", url, "--data=file", "--sse-c-key-file=key"];
     rig.cli(&collect[..3]).await.fails_with("--sse-c-key-file");
     rig.cli(collect).await.ok();
+}
+
+#[tokio::test]
+async fn put_outlasts_a_proxy_that_has_lost_the_gateway() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let statuses = RefCell::new(vec![504, 502]);
+    let proxy = |line: &str| {
+        let status = line.starts_with("PUT /lab/file").then(|| statuses.borrow_mut().pop());
+        status.flatten().map_or(Verdict::Carry, |status| Verdict::Answer(status, ""))
+    };
+    intercepted(&rig, &["put", "file", "s3://lab/"], proxy).await.ok();
+    assert!(statuses.take().is_empty() && rig.read("file").await.unwrap() == "bytes");
 }

@@ -5,6 +5,8 @@ use std::error::Error as _;
 use protocol::Credits;
 use reqwest::StatusCode;
 
+const FROM_A_PROXY: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT];
+
 /// Why a request failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum S3Error {
@@ -72,9 +74,12 @@ impl S3Error {
         matches!(self, Self::Answered { code, .. } if code == "SlowDown")
     }
 
-    /// Whether the link broke, or was so full that the gateway gave up waiting for a body.
+    /// Whether the link broke, or was so full that the gateway gave up waiting for a body. A proxy
+    /// whose own link to the gateway broke answers 502 or 504.
     pub fn is_cut_off(&self) -> bool {
-        matches!(self, Self::Broken(_)) || self.has_code("RequestTimeout")
+        matches!(self, Self::Broken(_))
+            || self.has_code("RequestTimeout")
+            || FROM_A_PROXY.into_iter().any(|status| self.has_status(status))
     }
 
     pub(super) fn has_code(&self, wanted: &str) -> bool {
@@ -100,6 +105,7 @@ impl S3Error {
         };
         let code = text("<Code>").unwrap_or_default();
         let advice = match code.as_str() {
+            "" if FROM_A_PROXY.contains(&status) => "a proxy cannot reach it: check that it is up",
             "" => "check the endpoint, which may not be a gateway",
             "SignatureDoesNotMatch" => "check the secret access key",
             "InvalidBucketName" => "use 3 to 63 lower-case letters, digits and hyphens",
