@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use net::Patience;
 use reqwest::header::CONTENT_LENGTH;
@@ -60,11 +61,15 @@ impl S3 {
         let taken_bytes = Arc::new(AtomicUsize::new(0));
         let has_changed = Arc::new(AtomicBool::new(false));
         let (counter, flag, file) = (taken_bytes.clone(), has_changed.clone(), path.to_owned());
-        let chunks = read_range(path, range).await?.and_then(move |chunk| {
+        // An empty chunk stands for the end, which comes too early if the file has shrunk.
+        let chunks = read_range(path, range).await?.chain(stream::iter([Ok(Bytes::new())]));
+        let chunks = chunks.and_then(move |chunk| {
             let end = counter.fetch_add(chunk.len(), Ordering::Relaxed) + chunk.len();
-            let is_stale = end as u64 == size_bytes
-                && stamp.is_some_and(|stamp| stamp.check_unchanged(&file).is_err());
-            flag.store(is_stale, Ordering::Relaxed);
+            let is_stale = match (chunk.is_empty(), end as u64 == size_bytes) {
+                (false, true) => stamp.is_some_and(|stamp| stamp.check_unchanged(&file).is_err()),
+                (has_ended, is_whole) => has_ended && !is_whole,
+            };
+            flag.fetch_or(is_stale, Ordering::Relaxed);
             std::future::ready(if is_stale { Err(io::Error::other("changed")) } else { Ok(chunk) })
         });
         let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
@@ -168,6 +173,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_file_that_grows_while_it_is_sent_never_arrives_whole() {
+        resize_while_sent(FILE_BYTES + 1).await;
+    }
+
+    #[tokio::test]
+    async fn a_file_that_shrinks_while_it_is_sent_is_not_taken_for_a_broken_link() {
+        resize_while_sent(FILE_BYTES - 1).await;
+    }
+
+    async fn resize_while_sent(size_bytes: usize) {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().set_len(FILE_BYTES as u64).unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -176,7 +190,7 @@ mod tests {
         let receive = async {
             let (socket, _) = listener.accept().await.unwrap();
             socket.readable().await.unwrap();
-            file.as_file().set_len(FILE_BYTES as u64 + 1).unwrap();
+            file.as_file().set_len(size_bytes as u64).unwrap();
             let mut request = socket.take(FILE_BYTES as u64);
             tokio::io::copy(&mut request, &mut tokio::io::sink()).await.unwrap_or_default()
         };
