@@ -37,6 +37,7 @@ mod lane_verifiers;
 mod large_uploads;
 mod layout;
 mod leases;
+mod local_files;
 mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
