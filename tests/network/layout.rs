@@ -1,5 +1,6 @@
 //! A network laid out from a list of machines.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -141,5 +142,24 @@ async fn a_tilde_that_no_shell_expanded_makes_no_folder() {
         let ran = shell(home.path(), &format!("lanternvault {command}")).await;
         ran.fails_with("only a shell knows `~`");
         assert!(!home.path().join("~").exists());
+    }
+}
+
+/// The ledger gives a sector three operators, and knows nothing of machines.
+#[tokio::test]
+async fn no_machine_has_enough_operators_to_hold_every_copy() {
+    for (hosts, operators) in [("aaaabc", "a b c"), ("aaaabbb", "a a b")] {
+        let home = tempfile::tempdir().unwrap();
+        list_machines(home.path(), "localhost", ONE_GATEWAY);
+        let file = home.path().join("machines.toml");
+        let mut machines: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+        let site = Vec::from_iter(hosts.chars().map(|host| format!("{host}.invalid")));
+        machines["nodes"] = toml::Table::from_iter([("site".into(), site.into())]).into();
+        fs::write(file, machines.to_string()).unwrap();
+        shell(home.path(), "lanternvault layout write machines.toml --dir net").await.ok();
+        let key =
+            |node| fs::read(home.path().join(format!("net/node-{node}/operator.key"))).unwrap();
+        let found = BTreeSet::from_iter(hosts.chars().zip((0..).map(key)));
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.0.to_string())).join(" "), operators);
     }
 }

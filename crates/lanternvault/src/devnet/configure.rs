@@ -1,6 +1,6 @@
 //! Keys and configuration files. What is there already is left alone, so edits last.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use protocol::Verifier;
@@ -37,10 +37,15 @@ fn make_keys(plan: &Plan) -> Result<()> {
     }
     let gateways = plan.members_in(Role::Gateway);
     for sharing in gateways.chunk_by(|a, b| a.shard.is_shared && a.shard == b.shard) {
-        let (first, others) = (&sharing[0], &sharing[1..]);
-        let key = std::fs::read(first.key_file())?;
-        others.iter().try_for_each(|other| daemon::write_atomically(&other.key_file(), &key))?;
+        share_key(sharing, Member::key_file)?;
     }
+    plan.nodes_by_operator().iter().try_for_each(|it| share_key(it, Member::operator_key_file))
+}
+
+/// Gives them all the first one's key.
+fn share_key(members: &[Member], file: fn(&Member) -> PathBuf) -> Result<()> {
+    let key = std::fs::read(file(&members[0]))?;
+    members[1..].iter().try_for_each(|other| daemon::write_atomically(&file(other), &key))?;
     Ok(())
 }
 

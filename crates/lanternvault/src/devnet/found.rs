@@ -8,9 +8,10 @@ use anyhow::{Context, Result};
 use client::Network;
 use futures::future::{try_join, try_join_all};
 use gateway::Tenants;
+use itertools::Itertools;
 use protocol::calls::question::BalanceOf;
 use protocol::calls::report::StatusOf;
-use protocol::{Action, Credits, NetworkKey, PublicKey};
+use protocol::{Action, Credits, NetworkKey, PublicKey, SecretKey};
 
 use super::configure::founders;
 use super::member::{Member, Role};
@@ -72,28 +73,33 @@ pub(super) fn add_first_tenant(plan: &Plan) -> Result<()> {
 pub(super) async fn enrol(plan: &Plan, treasury: &Network) -> Result<()> {
     treasury.time().await?;
     let (nodes, gateways) = (plan.members_in(Role::Node), plan.members_in(Role::Gateway));
-    let registered = nodes.iter().map(|node| register(node, treasury));
+    let keys = nodes.iter().map(|node| daemon::load_key(&node.operator_key_file()));
+    let nodes = Vec::from_iter(nodes.iter().zip(keys.collect::<Result<Vec<_>, _>>()?));
+    let quotas = nodes.iter().counts_by(|(node, key)| (key.public(), &node.region));
+    let registered = nodes
+        .iter()
+        .map(|(node, key)| register(node, key, quotas[&(key.public(), &node.region)], treasury));
     let accounts = gateways.iter().map(Member::id).collect::<Result<BTreeSet<_>>>()?;
     let funded = accounts.into_iter().map(|account| fund(account, AMPLE, treasury));
     try_join(try_join_all(registered), try_join_all(funded)).await.map(drop)
 }
 
-async fn register(node: &Member, treasury: &Network) -> Result<()> {
+/// `key` is its operator's, who has `quota` nodes in its region.
+async fn register(node: &Member, key: &SecretKey, quota: usize, treasury: &Network) -> Result<()> {
     let is_registered = async || -> Result<bool> {
         Ok(treasury.ask(&StatusOf(node.id()?), super::START_TIMEOUT).await?.is_some())
     };
     if is_registered().await? {
         return Ok(());
     }
-    let key = daemon::load_key(&node.operator_key_file())?;
     let (operator, genesis) = (key.public(), treasury.genesis());
-    let region = node.region.clone();
+    let (region, nodes) = (node.region.clone(), quota.try_into()?);
     let name = format!("Operator of {}", node.dir.file_name().unwrap_or_default().display());
-    let admitted = submit(treasury, Action::AdmitOperator { operator, name, region, nodes: 1 });
+    let admitted = submit(treasury, Action::AdmitOperator { operator, name, region, nodes });
     try_join(admitted, fund(operator, OPERATOR_CREDIT, treasury)).await?;
     let config = daemon::read_config(&node.config_file())?;
     let action = registration(&config, genesis, operator, node.region.clone(), None)?;
-    match submit(&Network::new(genesis.clone(), &key), action).await {
+    match submit(&Network::new(genesis.clone(), key), action).await {
         // What an interrupted start had sent may have applied since we asked.
         Err(_) if is_registered().await? => Ok(()),
         outcome => outcome.with_context(|| format!("cannot register {}", node.dir.display())),

@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use itertools::Itertools;
 use protocol::Profile;
 
 use super::member::{Member, Role};
@@ -48,6 +49,23 @@ impl Plan {
 
     pub(super) fn members_in(&self, role: Role) -> Vec<Member> {
         self.members.iter().filter(|member| member.role == role).cloned().collect()
+    }
+
+    /// The ledger keeps a sector's replicas apart by operator, so the nodes of a machine have one.
+    /// A sector needs three, so of only two machines the larger has two, and every sector is on both.
+    /// On a single machine nothing can be kept apart, and each node has its own.
+    pub(super) fn nodes_by_operator(&self) -> Vec<Vec<Member>> {
+        let machines =
+            self.members_in(Role::Node).into_iter().into_group_map_by(|it| it.host.clone());
+        let machines = Vec::from_iter(machines.into_values().sorted_by_key(Vec::len));
+        match &machines[..] {
+            [only] => only.chunks(1).map(Vec::from).collect(),
+            [smaller, larger] => {
+                let (one, other) = larger.split_at(larger.len() / 2);
+                [smaller, one, other].map(Vec::from).into()
+            }
+            _ => machines,
+        }
     }
 
     pub(super) fn network_file(&self) -> PathBuf {
