@@ -44,6 +44,7 @@ mod lying_verifiers;
 mod nightly_jobs;
 mod object_lock;
 mod old_answers;
+mod open_bugs;
 mod operators;
 mod outages;
 mod own_copies;

@@ -1,0 +1,50 @@
+//! Open bugs, which the README lists. Each test asks for what is promised, and is expected to fail.
+
+use std::cell::Cell;
+use std::fs;
+
+use rig::{BUCKET, random_bytes};
+
+use crate::damage::three_nodes;
+use crate::interceptor::{Verdict, intercepted};
+
+#[tokio::test]
+#[should_panic(expected = "the file opens with no key")]
+async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
+    let (rig, url) = (three_nodes().start().await, "s3://lab/file");
+    rig.save("other", &random_bytes(1)).await;
+    fs::write(rig.path("key"), random_bytes(32)).unwrap();
+    fs::write(rig.path("file"), "secret").unwrap();
+    let encrypt_after_listing = |line: &str| {
+        if line.starts_with("HEAD /lab") {
+            let mut aws = rig.command("aws").into_std();
+            aws.args(["s3", "cp", "file", url, "--sse-c=AES256", "--sse-c-key=fileb://key"]);
+            assert!(aws.status().unwrap().success());
+        }
+        Verdict::Carry
+    };
+    _ = intercepted(&rig, &["put", "file", url], encrypt_after_listing).await;
+    assert!(rig.read("file").await.is_err(), "the file opens with no key");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no whole answer from the gateway")]
+async fn put_outlasts_a_gateway_that_is_away_for_its_first_listing() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let is_away = Cell::new(true);
+    let judge = |line: &str| match line.contains("list-type") && is_away.take() {
+        true => Verdict::HangUp,
+        false => Verdict::Carry,
+    };
+    intercepted(&rig, &["put", "file", "s3://lab/"], judge).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "cannot be named in a URL")]
+async fn a_key_with_a_dot_between_slashes_has_a_receipt() {
+    let rig = three_nodes().start().await;
+    rig.save("other", &random_bytes(1)).await;
+    rig.aws(["s3api", "put-object", "--bucket", BUCKET, "--key=run/./frame"]).await.ok();
+    rig.cli(["receipts", "s3://lab"]).await.ok();
+}
