@@ -130,3 +130,20 @@ async fn an_audit_that_may_not_see_the_credit_does_not_say_that_files_are_renewe
     wait_for("a clean audit", async || Ran::of(&mut audit).await.succeeded).await;
     assert_eq!(report(&rig)["files"][0]["renewal"], "unknown");
 }
+
+#[tokio::test]
+async fn a_get_that_overlaps_an_rm_does_not_undo_its_record() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let receipt = fs::read_dir(rig.path(FOLDERS[1])).unwrap().map(|it| it.unwrap().path()).min();
+    let mark = receipt.unwrap().with_extension("deleted");
+    // This is what an `rm` leaves if it ends while the last bytes are on their way.
+    let mark_meanwhile = |line: &str| {
+        if line.starts_with("GET /lab/data/gone?") {
+            fs::write(&mark, "").unwrap();
+        }
+        Verdict::Carry
+    };
+    intercepted(&rig, &["get", FOLDERS[0], "copy", KEEPING], mark_meanwhile).await.ok();
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
+}

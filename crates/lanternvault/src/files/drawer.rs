@@ -218,10 +218,13 @@ impl OwnDrawer {
         let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
         self.owner.admit(&tenant)?;
         let path = self.keep(receipt)?;
+        // If the file stood when this command began, a mark is from an `rm` that the gateway may
+        // have taken after it showed this receipt.
+        let stood = own.is_some_and(|own| own.path == path && !own.is_deleted);
         let mark = || {
             let marks = deletion_marks().into_iter().chain([SUPERSEDED, DELETING].map(Into::into));
             let marks = marks.map(|mark| path.with_extension(mark));
-            marks.filter(|mark| mark.is_file()).try_for_each(fs::remove_file)?;
+            marks.filter(|mark| !stood && mark.is_file()).try_for_each(fs::remove_file)?;
             let own = own.filter(|own| tenant_of(&own.receipt) == tenant);
             let versions = own.iter().flat_map(|own| &own.versions);
             versions.filter(|version| **version > receipt.claim.entry.label.version).try_for_each(
