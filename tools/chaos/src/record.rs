@@ -20,6 +20,9 @@ use crate::harm::{Disaster, Harm, Member};
 /// Everything that the checkers know.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Record {
+    /// When the recorder's clock started, by the clock of the members' logs.
+    #[serde(default)]
+    pub began: jiff::Timestamp,
     /// The network's rules.
     pub profile: Profile,
     /// The key of each node, by its number.
@@ -418,6 +421,7 @@ impl Recorder {
         let (writes, reads, statuses, announcements) = Default::default();
         let (sectors, harms, exits, panics, waits) = Default::default();
         let record = Record {
+            began: jiff::Timestamp::now(),
             profile,
             nodes,
             verifiers,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use chaos::harm::{Ailment, Disaster, Harm, Loss, Member};
 use chaos::record::Harmed;
-use chaos::{Record, Run, check};
+use chaos::{Record, Run, check, evidence};
 
 fn short(seed: u64) -> Run {
     Run::draw(seed, rig::small_profile(), 10, 1)
@@ -14,8 +14,9 @@ fn short(seed: u64) -> Run {
 /// Returns the folder with the logs.
 async fn keeps_every_promise(name: &str, run: Run) -> PathBuf {
     let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
-    let report = check(&run.perform(&out).await.unwrap());
-    assert!(report.broken.is_empty(), "{report:#?}\nThe record and the logs are in {out:?}");
+    let performed = run.perform(&out).await;
+    let report = check(&performed.unwrap_or_else(|error| panic!("{}\n{error:?}", evidence(&out))));
+    assert!(report.broken.is_empty(), "{}", evidence(&out));
     assert!(report.counts["writes_saved"] > 0 && report.counts["reads_answered"] > 0);
     out
 }

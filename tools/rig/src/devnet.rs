@@ -5,16 +5,22 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use daemon::{PidFile, lock};
 use database::Postgres;
+use itertools::Itertools;
 use protocol::Profile;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use crate::process::{gone, tail};
-use crate::{Process, Setup, binary, wait_for, wait_for_some};
+use crate::process::gone;
+use crate::{Process, Setup, binary, timeline, wait_for, wait_for_some};
+
+/// `.config/nextest.toml` has a test killed after 20 minutes, and it can then print nothing.
+const HUNG_AFTER: Duration = Duration::from_secs(15 * 60);
 
 /// A running network. See the crate's documentation.
 pub struct Rig {
@@ -23,6 +29,7 @@ pub struct Rig {
     postgres: Option<Postgres>,
     devnet: Mutex<Option<Child>>,
     pub(crate) described: Mutex<Description>,
+    _hang_watch: Option<mpsc::Sender<()>>,
 }
 
 /// What a ready devnet says of itself, with the members that have been added since.
@@ -60,7 +67,8 @@ impl Setup {
         fs::write(home.path().join("profile.toml"), profile).expect("a writable folder");
         let (postgres, (devnet, described)) =
             (self.postgres.then(Postgres::start), Default::default());
-        Rig { setup: self, home, postgres, devnet, described }
+        let _hang_watch = std::env::var_os("NEXTEST").map(|_| watch_for_a_hang(home.path().into()));
+        Rig { setup: self, home, postgres, devnet, described, _hang_watch }
     }
 }
 
@@ -160,28 +168,49 @@ impl Rig {
     }
 
     fn kill_members(&self) -> Vec<Pid> {
-        let pids =
-            self.member_dirs().into_iter().filter_map(|dir| PidFile::holder(&dir.join("pid")));
+        let pids = member_dirs(self.home.path())
+            .into_iter()
+            .filter_map(|dir| PidFile::holder(&dir.join("pid")));
         pids.filter(|&pid| kill_process(pid, Signal::KILL).is_ok()).collect()
     }
 
-    /// From the disk, since a devnet that failed to start has described nothing.
-    fn member_dirs(&self) -> Vec<PathBuf> {
-        let entries = fs::read_dir(self.path("devnet")).into_iter().flatten().flatten();
-        let mut dirs: Vec<_> = entries.map(|entry| entry.path()).collect();
-        dirs.sort();
-        dirs
-    }
-
-    /// Prints the end of every log to stderr.
+    /// Prints a [`timeline`] of all logs to stderr, and copies them whole to a folder beside this program.
     pub fn print_logs(&self) {
-        let logs = self.member_dirs().into_iter().map(|dir| dir.join("log"));
-        for log in logs.chain([self.path("devnet.log")]) {
-            if let Ok(file) = File::open(&log) {
-                eprintln!("==> {} <==\n{}", log.display(), tail(file));
-            }
-        }
+        print_logs(self.home.path());
     }
+}
+
+/// From the disk, since a devnet that failed to start has described nothing.
+fn member_dirs(home: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(home.join("devnet")).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).sorted().collect()
+}
+
+fn print_logs(home: &Path) {
+    let name = |dir: &Path| dir.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let files = member_dirs(home).into_iter().map(|dir| (name(&dir), dir.join("log")));
+    let read = |(name, file)| Some((name, String::from_utf8_lossy(&fs::read(file).ok()?).into()));
+    let files = files.chain([("devnet".into(), home.join("devnet.log"))]);
+    let logs: Vec<(String, String)> = files.filter_map(read).collect();
+
+    let this = std::env::current_exe().unwrap_or_default();
+    let kept = this.with_file_name("failed-networks").join(name(home));
+    _ = fs::create_dir_all(&kept);
+    for (name, log) in &logs {
+        _ = fs::write(kept.join(name).with_extension("log"), log);
+    }
+    eprintln!("{}\nThe whole logs are in {}", timeline(logs), kept.display());
+}
+
+/// Prints the logs after [`HUNG_AFTER`], unless what this returns has been dropped.
+fn watch_for_a_hang(home: PathBuf) -> mpsc::Sender<()> {
+    let (alive, ended) = mpsc::channel();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(HUNG_AFTER) == Err(RecvTimeoutError::Timeout) {
+            print_logs(&home);
+        }
+    });
+    alive
 }
 
 impl Drop for Rig {

@@ -1,7 +1,7 @@
 //! Starts the real binary's devnet, on free ports in a temporary folder, and drives it from outside.
 //!
 //! Whatever the rig cannot do is a panic. Dropping it ends every process of the network and removes
-//! the folder; in a panic it first prints the end of each log. Set `RIG_KEEP=1` to keep the folder.
+//! the folder; in a panic it first prints and keeps the logs. Set `RIG_KEEP=1` to keep the folder.
 //!
 //! ```no_run
 //! # async fn example() {
@@ -18,6 +18,7 @@ mod cable;
 mod command;
 mod devnet;
 mod lab;
+mod logs;
 mod members;
 mod process;
 mod setup;
@@ -29,6 +30,7 @@ pub use cable::Cable;
 pub use command::{Ran, beside, binary};
 pub use devnet::Rig;
 pub use lab::{BUCKET, random_bytes};
+pub use logs::timeline;
 pub use members::{free_address, free_ports};
 pub use process::{Process, Role, allocated_bytes};
 pub use setup::{Setup, small_profile};

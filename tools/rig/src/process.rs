@@ -1,7 +1,7 @@
 //! One process of the network, and what can befall it.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -227,17 +227,4 @@ fn start_time(pid: Pid) -> Option<String> {
     const FIELD: usize = 19;
     let stat = std::fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
     Some(stat.rsplit_once(')')?.1.split_whitespace().nth(FIELD)?.to_owned())
-}
-
-/// The last lines of a file, however long it is.
-pub(crate) fn tail(mut file: File) -> String {
-    const TAIL_BYTES: i64 = 16 << 10;
-    const TAIL_LINES: usize = 15;
-    // A shorter file cannot seek so far back, and is read whole.
-    _ = file.seek(SeekFrom::End(-TAIL_BYTES));
-    let mut bytes = Vec::new();
-    _ = file.read_to_end(&mut bytes);
-    let text = String::from_utf8_lossy(&bytes);
-    let lines: Vec<_> = text.lines().collect();
-    lines[lines.len().saturating_sub(TAIL_LINES)..].join("\n")
 }

@@ -56,7 +56,7 @@ impl Record {
     }
 
     /// Each verdict once, as it was first announced, with its node's number.
-    pub(super) fn verdicts(&self) -> impl Iterator<Item = (usize, &Verdict)> {
+    pub(crate) fn verdicts(&self) -> impl Iterator<Item = (usize, &Verdict)> {
         let announced = self.announcements.iter().flat_map(|said| &said.verdicts);
         let all = announced.flat_map(|(_, verdicts)| verdicts);
         all.unique_by(|verdict| (verdict.window, verdict.node)).filter_map(|verdict| {

@@ -111,6 +111,9 @@ async fn run(trial: Trial, plan: &Plan, stalls: bool) -> (Vec<Row>, u64) {
         let must_fail = kind != Kind::Honest && trial != Trial::Control;
         rows.push(Row { reseals, ..Row::new(&who, must_fail, &nodes, &verdicts) });
     }
+    if !rows.iter().all(Row::holds) {
+        rig.print_logs();
+    }
     rows.iter().for_each(|row| eprintln!("{trial:?}: {row}"));
     (rows, void_slots)
 }
