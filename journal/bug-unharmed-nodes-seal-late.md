@@ -7,4 +7,8 @@ Two nodes each failed one replica in window 2. Neither logged a failed seal or c
 A node lets a segment wait for others until a third of a window is left, which was 1.7 s there. So one stall of 2 s would be enough. That fits the logs, but they do not say when either seal began or ended.
 
 A second suspect is that a node counts open slots as time that it still has, although a ledger that has lagged can settle them at once. That profile keeps 6 slots open, or 3 s, which is more than the reserve. The run did not record slots finely enough to show this.
-Taking the open slots off the wait, in `times_of`, would test it. That was not tried, and nothing was changed.
+
+**What has changed since.** A segment's wait for others now leaves out the open slots (`a_segment_that_waits_keeps_its_reserve_even_if_every_open_slot_is_settled_at_once`). That costs 3 s of waiting on `rig`, and 14 s on `production`.
+It is unlikely to be the whole cause, since no segment waits for longer than ten lone seals take, which was under a second in those runs.
+
+A node now logs each seal, with when it was due, began and ended, and each commit that the ledger took over two slots to accept.

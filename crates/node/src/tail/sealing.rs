@@ -1,7 +1,7 @@
 //! Sealing a complete segment from its masked pages, and committing the seal.
 
-use std::sync::Arc;
-use std::time::Instant;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use client::SubmitError;
 use daemon::blocking;
@@ -9,7 +9,7 @@ use futures::future::join_all;
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::question::Now;
 use protocol::calls::tails::BatchesOf;
-use protocol::{Action, SealCommit, Stage, TailSegment};
+use protocol::{Action, Profile, SealCommit, Stage, TailSegment};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -169,11 +169,19 @@ impl TailKeeper {
             let batches = masked.batches_with_root(replica, segment, data);
             masked.compose(&batches.ok_or(StoreError::NotHeld)?)
         };
+        let (heard, began) = (Instant::now(), Arc::new(OnceLock::new()));
+        let begin = {
+            let (began, load) = (began.clone(), load.clone());
+            move || {
+                _ = began.set(Instant::now());
+                load()
+            }
+        };
         let (deadline, wait_until) = self.times_of(tail).await;
         let sealing = self.queue.seal(Order {
             seal: tail.seal,
             key,
-            load: Box::new(load.clone()),
+            load: Box::new(begin),
             deadline: Some(deadline),
             wait_until,
         });
@@ -187,11 +195,21 @@ impl TailKeeper {
             sleep(self.profile().window() / EARLY_CHECK_PARTS).await;
             blocking(load).await.map(drop)
         };
-        tokio::select! {
-            sealed = sealing => Ok(sealed?),
-            Err(damage) = find_damage => Err(damage.into()),
+        let sealed = tokio::select! {
+            sealed = sealing => sealed?,
+            Err(damage) = find_damage => return Err(damage.into()),
             never = hurry_if_awaited => never,
-        }
+        };
+        let ended = Instant::now();
+        let [due_ms, began_ms, ended_ms] = [deadline, *began.get().unwrap_or(&ended), ended]
+            .map(|time| (time - heard).as_millis() as u64);
+        let when =
+            if ended <= deadline { "in time" } else { "with little or no time to commit it" };
+        tracing::info!(
+            %replica, segment, due_tick = tail.due.0, due_ms, began_ms, ended_ms,
+            "sealed a segment {when}"
+        );
+        Ok(sealed)
     }
 
     /// When a segment must be sealed, and until when it may wait for others.
@@ -201,8 +219,10 @@ impl TailKeeper {
         let now = self.network.ask(&Now, window / CLOCK_PARTS).await;
         let slots_left = now.map_or(0, |now| tail.due.0.saturating_sub(now.tick.0));
         let left = slot * slots_left.min(self.profile().window_slots.into()) as u32;
-        let before = |reserve| asked + left.saturating_sub(reserve);
-        (before(slot * COMMIT_SLOTS), before(window / RESERVE_PARTS))
+        (
+            asked + left.saturating_sub(slot * COMMIT_SLOTS),
+            asked + time_to_wait(self.profile(), left),
+        )
     }
 
     /// Sends the commits that are ready together in one transaction.
@@ -225,11 +245,41 @@ impl TailKeeper {
     }
 
     async fn is_rejected(&self, seals: Vec<SealCommit>) -> bool {
-        let segments = seals.len();
+        let (segments, sent) = (seals.len(), Instant::now());
         let Err(error) = self.network.submit(Action::CommitSeals(seals)).await else {
+            if sent.elapsed() > self.profile().slot() * COMMIT_SLOTS {
+                let took_ms = sent.elapsed().as_millis() as u64;
+                tracing::info!(segments, took_ms, "the ledger was slow to take a commit of seals");
+            }
             return false;
         };
         tracing::warn!(segments, %error, "cannot commit seals yet");
         !matches!(error, SubmitError::Unknown(_))
+    }
+}
+
+/// How long a segment may wait for others, if so much time is `left` by the ledger's clock.
+///
+/// That clock counts settled slots. The verifiers may have run all the open ones already, and a ledger
+/// that catches up settles those at once.
+fn time_to_wait(profile: &Profile, left: Duration) -> Duration {
+    let after_open_slots = left.saturating_sub(profile.slot() * profile.slots_ahead());
+    // The ledger leaves these after the open slots, even where that is after the seal is due.
+    let assured = left.min(profile.slot() * profile.sealing_slots());
+    after_open_slots.max(assured).saturating_sub(profile.window() / RESERVE_PARTS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_that_waits_keeps_its_reserve_even_if_every_open_slot_is_settled_at_once() {
+        for profile in [Profile::rig(), Profile::production()] {
+            let needed = profile.slot() * profile.slots_ahead() + profile.window() / RESERVE_PARTS;
+            for left in (0..=profile.window_slots).map(|slots| profile.slot() * slots) {
+                assert_eq!(time_to_wait(&profile, left), left.saturating_sub(needed), "{left:?}");
+            }
+        }
     }
 }
