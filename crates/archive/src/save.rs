@@ -84,7 +84,7 @@ impl Archive {
                 checksum: part.checksum,
                 pieces,
                 end: None,
-                is_patient: false,
+                is_patient: true,
             })
         };
         let drafts = receipt.claim.entry.parts().iter().map(&mut draft).collect::<Option<_>>()?;

@@ -51,10 +51,11 @@ pub(crate) struct End {
 impl Archive {
     /// Starts on so many bytes, or says at once why they could not be saved.
     pub fn writer(&self, tenant: &str, size_bytes: u64) -> Result<Writer, SaveError> {
-        self.writer_that_waits(false, tenant, size_bytes)
+        self.writer_that_waits(true, tenant, size_bytes)
     }
 
-    /// The same. If it `is_patient`, even a small file waits while the nodes have no pads.
+    /// The same, but a small file waits for pads only if it `is_patient`. All other writes wait, so
+    /// this is the one way in which a flood can be shed.
     pub fn writer_that_waits(
         &self,
         is_patient: bool,

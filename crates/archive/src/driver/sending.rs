@@ -218,7 +218,10 @@ impl Driver {
             let deadline = self.network.genesis().profile.deadline();
             let reply = self.network.client().call(&to.nodes[seat], &show, deadline).await;
             let opened = match reply {
-                Ok(Ok(open)) => self.network.open_batch(terms, &open).await,
+                Ok(Ok(open)) => {
+                    self.tell(Event::Relayed(*id));
+                    self.network.open_batch(terms, &open).await
+                }
                 _ => Err(LaneError::Invalid),
             };
             if opened == Err(LaneError::Invalid) {

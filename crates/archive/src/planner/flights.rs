@@ -96,6 +96,9 @@ struct Attempt {
     is_stalled: bool,
     /// Whether its lane has closed.
     is_closed: bool,
+    /// Whether it has needed the relay. The wait for that is set by the typical time, so its own time
+    /// must not count towards that.
+    is_relayed: bool,
     phase: Phase,
 }
 
@@ -468,15 +471,21 @@ impl Flights {
         }
     }
 
+    pub(super) fn relayed(&mut self, id: AttemptId) {
+        self.attempts.entry(id).and_modify(|attempt| attempt.is_relayed = true);
+    }
+
     pub(super) fn saved(&mut self, id: AttemptId, cx: &mut Context) {
-        let Some(Attempt { batch, shape, to, began, is_congested, phase, .. }) =
+        let Some(Attempt { batch, shape, to, began, is_congested, is_relayed, phase, .. }) =
             self.forget(id, cx)
         else {
             return;
         };
         if matches!(phase, Phase::Masking(_) | Phase::Certifying(_)) {
             to.nodes.iter().for_each(|node| cx.sectors.nodes.forgive(node.key));
-            observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);
+            if !is_relayed {
+                observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);
+            }
             if shape.is_backlog && !is_congested {
                 self.depth.saved(cx.now - began, self.backlogs());
             }
@@ -548,6 +557,7 @@ impl Flights {
             is_congested: false,
             is_stalled: false,
             is_closed: false,
+            is_relayed: false,
             phase,
         };
         self.attempts.insert(attempt, sent);

@@ -167,7 +167,7 @@ impl Sectors {
             let lane = LaneId { sector: id, segment: sector.segments };
             let is_free = !held_up.contains(&lane)
                 && sector.nodes.iter().all(|node| !barred.contains(&node.key))
-                && self.nodes.are_up(&sector.nodes, now);
+                && self.works(sector, now);
             let strikes = self.nodes.strikes(&sector.nodes, now);
             let trust = (self.is_sound(sector, now), Reverse(strikes));
             is_free.then_some((
@@ -257,7 +257,7 @@ impl Sectors {
                     spent.push(id);
                 }
                 Lane::Unused { is_reserve, paid, .. } => {
-                    *is_reserve &= !self.nodes.have(nodes, seal, Pads::Unreserved);
+                    *is_reserve &= !self.nodes.have_whole_reserves(nodes, seal);
                     if *paid + self.profile.slot() * (self.profile.lane_rent_ticks() / 2) <= now {
                         *paid = now;
                         commands.push(Command::PayRent(id));
@@ -296,13 +296,8 @@ impl Sectors {
             let shared = vital.iter().filter(|node| nodes.contains(node)).count();
             let fewest_pads = self.nodes.fewest_pads(nodes, seal);
             let is_reserve = !self.nodes.have(nodes, seal, Pads::Unreserved);
-            let has_pads = match spares.is_empty() {
-                true => fewest_pads > 0,
-                false => {
-                    (!is_reserve || spares.len() < SPARE_LANES)
-                        && (waiting > 0 || fewest_pads > FEW_PADS)
-                }
-            };
+            let must_leave = if spares.is_empty() || waiting > 0 { 0 } else { FEW_PADS };
+            let has_pads = fewest_pads > must_leave && (!is_reserve || spares.len() < SPARE_LANES);
             // Nodes that are being avoided are still better than none.
             let is_useful = match self.is_sound(sector, now) {
                 true if vital_regions
@@ -326,7 +321,7 @@ impl Sectors {
             let rank = (Reverse((self.nodes.strikes(nodes, now), shared)), pads, *segments);
             let is_outdated =
                 *seal != self.current_seal && self.nodes.have(nodes, &self.current_seal, Pads::Any);
-            let is_ready = *rests_until <= now && self.nodes.are_up(nodes, now) && !is_outdated;
+            let is_ready = *rests_until <= now && self.works(sector, now) && !is_outdated;
             (has_pads && is_useful && is_ready).then_some((rank, id, is_reserve))
         });
         let (_, id, is_reserve) = offers.max()?;

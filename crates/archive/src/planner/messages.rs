@@ -145,6 +145,8 @@ pub enum Event {
     Masked { attempt: AttemptId, seat: usize, answer: Result<(), MaskFailure> },
     /// The relay got no good answer from one node to the first challenge.
     Unopened { attempt: AttemptId, seat: usize },
+    /// The relay has overtaken the nodes' own calls, and is passing on an answer to the first challenge.
+    Relayed(AttemptId),
     /// The batch has its receipt.
     Saved(AttemptId),
     /// The ledger no longer knows whether it kept the batch.

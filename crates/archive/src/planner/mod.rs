@@ -208,6 +208,7 @@ impl Planner {
             }
             Event::Masked { attempt, seat, answer } => flights.masked(attempt, seat, answer, cx),
             Event::Unopened { attempt, seat } => flights.unopened(attempt, seat, cx),
+            Event::Relayed(attempt) => flights.relayed(attempt),
             Event::Saved(attempt) => flights.saved(attempt, cx),
             Event::Forgotten(attempt) => flights.forgotten(attempt, cx),
         }
@@ -473,6 +474,7 @@ impl Planner {
         let has_stalled =
             |ticks| self.stalled_since.is_some_and(|at| self.tick > Some(at.after(ticks)));
         if has_stalled(self.append_ticks) {
+            tracing::warn!(waited_for = ?self.holdup(now), "refusing the uploads that wait");
             self.stalled_since = None;
             self.refuse_all(if is_short { SaveError::Busy } else { SaveError::Refused });
         } else if is_short && has_stalled(self.append_ticks / 8) {

@@ -211,6 +211,14 @@ impl Nodes {
         self.all(peers, |node| node.stock(seal).has(pads))
     }
 
+    /// Whether their reserves can do without a pad that is lent. A node with too few pads for a
+    /// reserve may have lent them all to unused lanes, and would then never show a free one.
+    pub(super) fn have_whole_reserves(&self, peers: &[Peer], seal: &seal::Params) -> bool {
+        self.all(peers, |node| {
+            node.stock(seal).has(Pads::Unreserved) || node.stock(seal).reserve() == 0
+        })
+    }
+
     /// The fewest free pads that any of these nodes has.
     pub(super) fn fewest_pads(&self, peers: &[Peer], seal: &seal::Params) -> u32 {
         let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
@@ -242,8 +250,12 @@ impl Stock {
     fn has(&self, pads: Pads) -> bool {
         match pads {
             Pads::Any => self.free_pads > 0,
-            Pads::Unreserved => self.free_pads > self.most_pads / RESERVE_PARTS,
+            Pads::Unreserved => self.free_pads > self.reserve(),
         }
+    }
+
+    fn reserve(&self) -> u32 {
+        self.most_pads / RESERVE_PARTS
     }
 }
 

@@ -101,13 +101,18 @@ impl Sectors {
         (self.too_few_nodes && !has_sector).then_some(SaveError::TooFewNodes)
     }
 
-    /// Whether some sector has all its nodes up.
+    /// Whether some sector [works](Self::works).
     pub(super) fn any_works(&self, now: Duration) -> bool {
         self.up(now).next().is_some()
     }
 
     pub(super) fn up(&self, now: Duration) -> impl Iterator<Item = &Sector> {
-        self.open.values().filter(move |it| self.nodes.are_up(&it.nodes, now))
+        self.open.values().filter(move |it| self.works(it, now))
+    }
+
+    /// Whether it may be sent a batch: all its nodes are up, and a receipt from it could be proved.
+    pub(super) fn works(&self, sector: &Sector, now: Duration) -> bool {
+        sector.is_proved && self.nodes.are_up(&sector.nodes, now)
     }
 
     /// Whether none of its nodes is down or being avoided, and it can be proved.

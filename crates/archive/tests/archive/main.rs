@@ -52,7 +52,7 @@ impl Rig {
     }
 
     async fn draft(&self, bytes: &[u8]) -> Result<Draft, SaveError> {
-        let mut writer = self.archive.writer(TENANT, bytes.len() as u64)?;
+        let mut writer = self.archive.writer_that_waits(false, TENANT, bytes.len() as u64)?;
         for some in bytes.chunks(10_000) {
             writer.write(some).await?;
         }

@@ -179,13 +179,41 @@ async fn with_no_free_pad_a_small_file_is_refused_and_a_large_one_waits() {
         small = rig.save("small", b"bytes") => assert_eq!(small, Err(SaveError::Busy)),
         large = &mut large => panic!("it did not wait: {:?}", large.err()),
     }
-    until(|| rig.archive.writer(TENANT, 5).err() == Some(SaveError::Busy)).await;
+    until(|| rig.archive.writer_that_waits(false, TENANT, 5).err() == Some(SaveError::Busy)).await;
     assert_eq!(saved_batches(&rig), 0);
     assert!(!rig.archive.ready());
 
     rig.standin.change(|world| world.free_pads = PADS);
     rig.assert_holds(&large.await.unwrap(), &bytes).await;
     rig.save("small", b"bytes").await.unwrap();
+}
+
+#[tokio::test]
+async fn with_no_free_pad_a_repeated_put_and_a_small_copy_wait() {
+    let rig = Rig::ready(3).await;
+    let original = rig.save("file", b"bytes").await.unwrap();
+    let reused = rig.archive.reuse(&original).await.unwrap();
+    // A gateway that has just started has no lanes, which would hold pads.
+    let Rig { standin, .. } = { rig };
+    standin.change(|world| world.free_pads = 0);
+    let rig = Rig::on(standin, None);
+    let copy = async || {
+        let mut writer = rig.archive.writer(TENANT, 5)?;
+        writer.write(b"bytes").await?;
+        rig.archive.save(label("copy"), Some(vec![writer.finish()?])).await
+    };
+    let pads_return = async {
+        let mut of_a_flood = rig.archive.writer_that_waits(false, TENANT, 1).unwrap();
+        of_a_flood.write(b"x").await.unwrap();
+        let shed = rig.archive.save(label("flood"), Some(vec![of_a_flood.finish().unwrap()]));
+        assert_eq!(shed.await, Err(SaveError::Busy));
+        let lend = async { rig.standin.change(|world| world.free_pads = PADS) };
+        future::join(copy(), lend).await.0
+    };
+    let repeated = rig.archive.save(label("file"), Some(reused));
+    for receipt in <[_; 3]>::from(future::join3(repeated, copy(), pads_return).await) {
+        rig.assert_holds(&receipt.unwrap(), b"bytes").await;
+    }
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ mod folder;
 mod large;
 mod links;
 mod network;
+mod one_lane;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -403,6 +404,13 @@ fn with_every_node_dead_files_are_refused_after_one_wait_and_saved_once_the_node
 }
 
 #[test]
+fn files_that_all_need_the_relay_do_not_get_slower_and_slower() {
+    let faults = [(Fault::NeedsRelay, START..Duration::MAX)];
+    let run = Run::of(one_machine(), 1, &faults, steady(LAB, 30.0, 1000..2000, seconds(60)));
+    assert!(run.p99(LAB) <= seconds(1));
+}
+
+#[test]
 fn uploads_outlast_a_halted_ledger() {
     let faults = [(Fault::Halted, seconds(10)..seconds(400))];
     Run::of(one_machine(), 1, &faults, steady(LAB, 5.0, 1000..20_000, seconds(60))).p99(LAB);
@@ -441,6 +449,18 @@ fn a_large_file_does_not_wait_for_pads_that_our_own_idle_segments_pin() {
     let load = vec![file(1000, START), file(16 << 20, START * 2)];
     let run = Run::of(Shape { nodes: 3, pads: 1, ..four_regions() }, 1, &[], load);
     assert_eq!(run.times(LAB, Ok(())).len(), 2);
+}
+
+#[test]
+fn a_large_file_does_not_wait_for_pads_that_our_own_unused_lanes_pin() {
+    let shape = Shape { nodes: 3, pads: 2, ..one_machine() };
+    let size_bytes = 24 * shape.profile.segment_bytes();
+    let slow = [(Fault::Rationed(1), Duration::ZERO..Duration::MAX)];
+    for (seed, faults) in (0..8).flat_map(|seed| [(seed, &slow[..]), (seed, &[])]) {
+        let load = vec![File { tenant: LAB, size_bytes, arrives: START }];
+        let run = Run::of(shape.clone(), seed, faults, load);
+        assert_eq!(run.files[0].outcome.unwrap().0, Ok(()), "seed {seed}, {faults:?}");
+    }
 }
 
 #[test]

@@ -54,6 +54,10 @@ pub(crate) enum Fault {
     Starved(Duration),
     /// Every node declines a lane's first batch, as it does while its seals are behind.
     Busy,
+    /// Every node shows at most so many free pads, since it could seal no more in time.
+    Rationed(u32),
+    /// The nodes cannot call enough verifiers, so each batch needs the gateway's relay.
+    NeedsRelay,
     /// The gateway's reading of the ledger's clock moves five ticks at a time.
     JumpingClock,
     Halted,
@@ -91,6 +95,7 @@ struct Sent {
     batch: BatchId,
     is_last: bool,
     signatures: usize,
+    relay_after: Duration,
 }
 
 struct Sector {
@@ -185,8 +190,9 @@ impl Network {
     pub(crate) fn carry_out(&mut self, command: Command, files: &mut Files, now: Duration) {
         self.now = now;
         let Shape { round_trip, ordering, .. } = self.shape;
-        if let Command::Send { attempt, batch, to, .. } = &command {
-            self.take(*attempt, *batch, to, files);
+        if let Command::Send { attempt, batch, ref to, relay_after } = command {
+            let sent = Sent { attempt, batch, is_last: to.is_last, signatures: 0, relay_after };
+            self.take(sent, to, files);
             let is_unanswering = |node: &Peer| self.unanswering.contains(&node.key.0[0].into());
             self.sent_in_vain += usize::from(to.nodes.iter().any(is_unanswering));
         }
@@ -261,7 +267,9 @@ impl Network {
         match step {
             Step::Tell(event) => return Some(event),
             Step::Probe(node) => {
-                let free_pads = vec![(self.seal(), self.free_pads[node])];
+                let free = self.free_pads[node];
+                let shown = (0..free).find(|it| self.has(Fault::Rationed(*it))).unwrap_or(free);
+                let free_pads = vec![(self.seal(), shown)];
                 let free_pads = (!self.has(Fault::Killed(node))).then_some(free_pads);
                 return Some(Event::Probed { node: peer(node).key, free_pads });
             }
@@ -308,17 +316,17 @@ impl Network {
     }
 
     /// Checks that a batch comes next in its lane.
-    fn take(&mut self, attempt: AttemptId, id: BatchId, to: &Destination, files: &mut Files) {
+    fn take(&mut self, sent: Sent, to: &Destination, files: &mut Files) {
         let Destination { lane, index, first_page, is_last, .. } = *to;
-        let batch = Batch { first_page, pages: files.pages(id), hash: DataRoot([0; 32]) };
+        let batch = Batch { first_page, pages: files.pages(sent.batch), hash: DataRoot([0; 32]) };
         let header = BatchHeader { lane, index, parent: ChainHash::START, batch, is_last };
         assert!(header.fits(&self.layout()), "a batch overruns its segment");
         let lane = self.lane(lane).expect("a batch is sent to a lane that is not open");
         assert_eq!((index as usize, first_page), (lane.sent.len(), lane.end_page));
         assert!(lane.sent.last().is_none_or(|sent| !sent.is_last), "a batch follows the last");
-        lane.sent.push(Sent { attempt, batch: id, is_last, signatures: 0 });
+        lane.sent.push(sent);
         lane.end_page = batch.end_page();
-        files.begin_append(id);
+        files.begin_append(sent.batch);
     }
 
     fn mask(&mut self, to: &Destination, seat: usize) -> Result<(), MaskFailure> {
@@ -401,6 +409,10 @@ impl Network {
             // One that misses its first challenge is certified only once it is sealed.
             let wait = match fails || self.random.random_bool(mishaps) {
                 true => self.shape.profile.window() / 2 + sealing,
+                false if self.has(Fault::NeedsRelay) => {
+                    self.at(self.now, Step::Tell(Event::Relayed(sent.attempt)));
+                    sent.relay_after + checking * 2
+                }
                 false => checking,
             };
             self.after(wait, Step::Certify(sent.attempt, sent.batch));
