@@ -122,16 +122,12 @@ impl Store {
         let disk = Arc::new(disk.map_err(table_error)?);
 
         let _surgery = lock(&self.surgery);
-        let mut doubles = Vec::new();
         let loaded = disk.load(|slot, record| {
-            doubles.extend(self.state_mut().index.insert(&record, Spot { disk: number, slot }));
+            self.state_mut().index.insert(&record, Spot { disk: number, slot });
         });
         loaded.map_err(table_error).inspect_err(|_| self.detach(number))?;
         let (last, disk) = (Arc::downgrade(&disk), Some(disk));
         self.state_mut().bays[usize::from(number)] = Bay { config: config.clone(), disk, last };
-        if let Err(error) = self.erase(doubles) {
-            tracing::warn!(%error, "cannot free segments that are held twice");
-        }
         tracing::info!(disk = number, path = %config.path.display(), "disk attached");
         Ok(())
     }

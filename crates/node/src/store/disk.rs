@@ -13,6 +13,7 @@ use super::files::{Files, Table};
 use super::precedence::Precedence;
 use super::record::{Entry, RECORD_BYTES, Record};
 use super::slots::Slots;
+use crate::DeletePermit;
 
 /// Left to the file system, so that the table and the deletions that free room can be written.
 const SLACK_BYTES: u64 = 16 << 20;
@@ -173,9 +174,7 @@ impl Disk {
         let copies = quarantined.extract_if(.., |(_, hash)| hashes.contains(hash));
         let slots: Vec<_> = copies.map(|(slot, _)| slot).collect();
         drop(quarantined);
-        if !slots.is_empty() {
-            let _ = self.erase(&slots);
-        }
+        let _ = self.free(&slots);
     }
 
     pub(super) fn check_attached(&self) -> io::Result<()> {
@@ -239,12 +238,19 @@ impl Disk {
     }
 
     /// Fills slots that were set aside: first the data, and only when that is durable the records.
-    pub(super) fn fill(&self, fillings: &[Filling]) -> io::Result<()> {
+    /// Then `publish` lets them be found, and returns those that it has left out.
+    pub(super) fn fill(
+        &self,
+        fillings: &[Filling],
+        publish: impl FnOnce() -> io::Result<Vec<u32>>,
+    ) -> io::Result<()> {
         self.write(fillings).inspect_err(|_| {
             // After a failed sync a record may be in the page cache alone, where a restart would
             // find it and take it for durable.
-            let _ = self.erase(&fillings.iter().map(|filling| filling.slot).collect::<Vec<_>>());
-        })
+            let _ = self.free(&fillings.iter().map(|filling| filling.slot).collect::<Vec<_>>());
+        })?;
+        let _ = self.free(&publish()?);
+        Ok(())
     }
 
     /// Writes a segment over its own damaged self. A crash leaves every sound byte as it was.
@@ -275,8 +281,16 @@ impl Disk {
         Ok(())
     }
 
+    /// The only way to free a slot that could ever be read.
+    pub(super) fn erase(&self, slots: &[u32], _: DeletePermit) -> io::Result<()> {
+        self.free(slots)
+    }
+
     /// Frees slots: first the records, so that none ever names a slot that holds something else.
-    pub(super) fn erase(&self, slots: &[u32]) -> io::Result<()> {
+    fn free(&self, slots: &[u32]) -> io::Result<()> {
+        if slots.is_empty() {
+            return Ok(());
+        }
         let blanks: Vec<_> = slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])).collect();
         (self.files.write_records(Table::Mirror, &blanks))
             .and_then(|()| self.files.write_records(Table::Main, &blanks))
@@ -295,9 +309,7 @@ impl Disk {
 
     pub(super) fn erase_stranded(&self) {
         let slots = std::mem::take(&mut *lock(&self.stranded));
-        if !slots.is_empty() {
-            let _ = self.erase(&slots);
-        }
+        let _ = self.free(&slots);
     }
 
     /// Reads a whole slot, letting proofs go first.

@@ -35,14 +35,30 @@ struct Holding {
 #[derive(Debug, Default)]
 pub(super) struct Index {
     holdings: BTreeMap<ReplicaId, Holding>,
-    /// Segments whose place a later one has, with other bytes. They are freed with that place.
-    shadowed: Vec<(ReplicaId, u32, Spot)>,
+    /// The further copies of places that several slots claim. They are freed only with that place.
+    shadowed: BTreeMap<(ReplicaId, u32), Vec<(Record, Spot)>>,
 }
 
 impl Index {
-    /// Adds a segment. If its place was taken, the later of the two has it. Returns the spot of
-    /// the earlier if it holds the same bytes, so that it can be freed.
-    pub(super) fn insert(&mut self, record: &Record, spot: Spot) -> Option<Spot> {
+    /// Adds a segment. If its place was taken, both are kept, and the later is read first.
+    pub(super) fn insert(&mut self, record: &Record, spot: Spot) {
+        let (replica, index) = (record.replica.id, record.segment.index);
+        let Some(held) = self.get(replica, index) else { return self.set(record, spot) };
+        // A ledger that has gone back in time can reuse a place while its disk is absent.
+        if held.0.segment != record.segment {
+            tracing::error!(%replica, index, "two segments claim one place, and both are kept");
+        }
+        let shadowed = self.shadowed.entry((replica, index)).or_default();
+        shadowed.reserve_exact(1);
+        if held.0.written_s >= record.written_s {
+            shadowed.push((*record, spot));
+        } else {
+            shadowed.push(held);
+            self.set(record, spot);
+        }
+    }
+
+    fn set(&mut self, record: &Record, spot: Spot) {
         let Record { replica, segment: Segment { index, data, sealed }, written_s } = *record;
         let holding =
             self.holdings.entry(replica.id).or_insert(Holding { replica, entries: Vec::new() });
@@ -51,18 +67,30 @@ impl Index {
             entries.reserve_exact(index + 1 - entries.len());
             entries.resize(index + 1, None);
         }
-        let new = Entry { data, sealed, spot, written_s };
-        let earlier = match entries[index] {
-            Some(held) if held.written_s > written_s => new,
-            _ => entries[index].replace(new)?,
-        };
-        // A ledger that has gone back in time can reuse a place while its disk is absent.
-        if entries[index].is_some_and(|later| later.sealed != earlier.sealed) {
-            tracing::error!(replica = %replica.id, index, "two segments claim one place, and both are kept");
-            self.shadowed.push((replica.id, index as u32, earlier.spot));
-            return None;
+        entries[index] = Some(Entry { data, sealed, spot, written_s });
+    }
+
+    /// Every slot that should have a segment's bytes, in the order in which to read them.
+    pub(super) fn copies(&self, replica: ReplicaId, index: u32) -> Vec<(Record, Spot)> {
+        let Some(first) = self.get(replica, index) else { return Vec::new() };
+        let others = self.shadowed.get(&(replica, index)).into_iter().flatten().copied();
+        let same = others.filter(|(other, _)| other.segment == first.0.segment);
+        [first].into_iter().chain(same).collect()
+    }
+
+    /// Has this copy read first from now on.
+    pub(super) fn promote(&mut self, replica: ReplicaId, index: u32, spot: Spot) {
+        let Some(first) = self.get(replica, index) else { return };
+        let mut others = self.shadowed.get_mut(&(replica, index)).into_iter().flatten();
+        if let Some(other) = others.find(|it| it.1 == spot && it.0.segment == first.0.segment) {
+            let (record, _) = std::mem::replace(other, first);
+            self.set(&record, spot);
         }
-        Some(earlier.spot)
+    }
+
+    /// How many slots the further copies take.
+    pub(super) fn shadowed_count(&self) -> u64 {
+        self.shadowed.values().map(|copies| copies.len() as u64).sum()
     }
 
     pub(super) fn get(&self, replica: ReplicaId, index: u32) -> Option<(Record, Spot)> {
@@ -116,8 +144,8 @@ impl Index {
 
     /// Forgets a replica's segments from index `keep` on, and returns where they lay.
     pub(super) fn truncate(&mut self, replica: ReplicaId, keep: u32) -> Vec<Spot> {
-        let shadowed = self.shadowed.extract_if(.., |it| it.0 == replica && it.1 >= keep);
-        let mut spots = Vec::from_iter(shadowed.map(|(_, _, spot)| spot));
+        let shadowed = self.shadowed.extract_if((replica, keep)..=(replica, u32::MAX), |_, _| true);
+        let mut spots = Vec::from_iter(shadowed.flat_map(|(_, copies)| copies).map(|it| it.1));
         let Some(holding) = self.holdings.get_mut(&replica) else { return spots };
         let keep = holding.entries.len().min(keep as usize);
         spots.extend(holding.entries.drain(keep..).flatten().map(|entry| entry.spot));
@@ -127,25 +155,30 @@ impl Index {
         spots
     }
 
-    /// Forgets one segment, and returns where it lay.
-    pub(super) fn remove(&mut self, replica: ReplicaId, index: u32) -> Option<Spot> {
-        let holding = self.holdings.get_mut(&replica)?;
-        let entry = holding.entries.get_mut(index as usize)?.take()?;
-        if !holding.trim() {
-            self.holdings.remove(&replica);
+    /// Forgets every copy of one segment, and returns where they lay.
+    pub(super) fn remove(&mut self, replica: ReplicaId, index: u32) -> Vec<Spot> {
+        let spots = Vec::from_iter(self.copies(replica, index).into_iter().map(|(_, spot)| spot));
+        if let Some(holding) = self.holdings.get_mut(&replica) {
+            holding.entries.get_mut(index as usize).and_then(Option::take);
+            if !holding.trim() {
+                self.holdings.remove(&replica);
+            }
         }
-        Some(entry.spot)
+        let others = self.shadowed.remove(&(replica, index)).into_iter().flatten();
+        others.filter(|it| !spots.contains(&it.1)).for_each(|it| self.insert(&it.0, it.1));
+        spots
     }
 
-    /// Forgets whatever lay on one disk.
+    /// Forgets whatever lay on one disk. Copies on the others take its places.
     pub(super) fn forget_disk(&mut self, disk: u16) {
-        self.shadowed.retain(|(_, _, spot)| spot.disk != disk);
         self.holdings.retain(|_, holding| {
             for entry in &mut holding.entries {
                 entry.take_if(|entry| entry.spot.disk == disk);
             }
             holding.trim()
         });
+        let others = std::mem::take(&mut self.shadowed).into_values().flatten();
+        others.filter(|(_, spot)| spot.disk != disk).for_each(|it| self.insert(&it.0, it.1));
     }
 }
 

@@ -11,6 +11,9 @@
 //! The table has a *mirror*. A record with one wrong bit is corrected from its checksum, and one with
 //! more from the mirror. A slot that holds data and has no legible record in either is not reused.
 //!
+//! Several slots may have one segment, as when an old disk is attached. Any of them may be the only
+//! sound one, or be on the only disk that stays, so all are kept, and a read tries each in turn.
+//!
 //! Methods that touch a disk block, and belong on a thread that may.
 
 mod attach;
@@ -27,7 +30,7 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
-use proof::{Batch, DataRoot, Layout, Opening};
+use proof::{Batch, DataRoot, Layout, Opening, SealedRoot};
 use protocol::calls::node::{NodeError, Target};
 use protocol::{PublicKey, ReplicaId, SectorId};
 
@@ -93,7 +96,7 @@ struct State {
 struct Held {
     record: Record,
     disk: Arc<Disk>,
-    slot: u32,
+    spot: Spot,
 }
 
 impl Store {
@@ -113,6 +116,11 @@ impl Store {
             used_segments: a.used_segments + b.used_segments,
             free_segments: a.free_segments + b.free_segments,
         })
+    }
+
+    /// How many of the used slots hold a further copy of some segment.
+    pub fn duplicate_segments(&self) -> u64 {
+        self.state().index.shadowed_count()
     }
 
     /// Whether the first disk is attached. Without it, pads and masked batches are out of reach.
@@ -161,7 +169,7 @@ impl Store {
 
     /// Whether a segment is held on a disk that is in its place at this moment.
     pub fn is_within_reach(&self, replica: ReplicaId, index: u32) -> bool {
-        self.held(replica, index).is_ok_and(|held| held.disk.check_attached().is_ok())
+        self.copies(replica, index).iter().any(|held| held.disk.check_attached().is_ok())
     }
 
     /// Whether a segment is held and would outlast a power cut. One that was found on a read-only
@@ -212,22 +220,50 @@ impl Store {
         let segments = self.segments(target.replica, target.segments);
         let segments = segments.filter(|_| index < target.segments).ok_or(StoreError::NotHeld)?;
         let roots: Vec<_> = segments.iter().map(|segment| segment.sealed).collect();
-        let held = self.held(target.replica, index)?;
-        let block = held.disk.read_block(held.slot, part, urgent)?;
-        self.layout.open(target.leaf, &block, &roots).map_err(|_| StoreError::Rotten)
+        self.in_any_copy(&self.copies(target.replica, index), |held| {
+            let block = held.disk.read_block(held.spot.slot, part.clone(), urgent)?;
+            self.layout.open(target.leaf, &block, &roots).map_err(|_| StoreError::Rotten)
+        })
     }
 
-    /// A segment's sealed bytes, unchecked: the reader knows best which root to hold them to.
+    /// A segment's sealed bytes. The reader knows best which root to hold them to, so they are
+    /// checked here only to choose between copies.
     pub fn read(&self, replica: ReplicaId, index: u32) -> Result<Vec<u8>, StoreError> {
-        let held = self.held(replica, index)?;
-        self.layout.sealed(&held.disk.read(held.slot)?).map_err(|_| StoreError::Rotten)
+        let copies = self.copies(replica, index);
+        self.in_any_copy(&copies, |held| {
+            let is_best = |bytes: &Vec<u8>| {
+                copies.len() == 1 || SealedRoot::of(bytes) == Ok(held.record.segment.sealed)
+            };
+            let sealed = self.layout.sealed(&held.disk.read(held.spot.slot)?);
+            sealed.ok().filter(is_best).ok_or(StoreError::Rotten)
+        })
     }
 
+    /// Tries each copy until one is sound, and has that one read first from then on.
+    fn in_any_copy<T>(
+        &self,
+        copies: &[Held],
+        read: impl Fn(&Held) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let (first, others) = copies.split_first().ok_or(StoreError::NotHeld)?;
+        read(first).or_else(|failure| {
+            let sound = others.iter().find_map(|held| Some((held, read(held).ok()?)));
+            let (Held { record, spot, .. }, found) = sound.ok_or(failure)?;
+            self.state_mut().index.promote(record.replica.id, record.segment.index, *spot);
+            Ok(found)
+        })
+    }
+
+    /// The copy that is read first.
     fn held(&self, replica: ReplicaId, index: u32) -> Result<Held, StoreError> {
+        self.copies(replica, index).into_iter().next().ok_or(StoreError::NotHeld)
+    }
+
+    fn copies(&self, replica: ReplicaId, index: u32) -> Vec<Held> {
         let state = self.state();
-        let (record, spot) = state.index.get(replica, index).ok_or(StoreError::NotHeld)?;
-        let disk = state.disk(spot.disk).ok_or(StoreError::NotHeld)?;
-        Ok(Held { record, disk, slot: spot.slot })
+        let held =
+            |(record, spot): (_, Spot)| Some(Held { record, disk: state.disk(spot.disk)?, spot });
+        state.index.copies(replica, index).into_iter().filter_map(held).collect()
     }
 
     fn attached(&self) -> Vec<(u16, Arc<Disk>)> {

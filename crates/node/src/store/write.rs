@@ -11,7 +11,7 @@ use protocol::ReplicaId;
 
 use super::disk::{Disk, Filling, SetAside};
 use super::record::Record;
-use super::{Replica, Segment, Spot, Store, StoreError};
+use super::{Held, Replica, Segment, Spot, Store, StoreError};
 use crate::DeletePermit;
 
 /// The most that one sync flushes, so that a proof never finds the disk taken for long.
@@ -79,13 +79,14 @@ impl Store {
         }
         let _surgery = lock(&self.surgery);
         let Ok(held) = self.held(replica.id, sealed.segment.index) else { return Ok(false) };
-        if (held.record.replica, held.record.segment) != (*replica, sealed.segment) {
+        let Held { record, disk, spot: Spot { slot, .. } } = held;
+        if (record.replica, record.segment) != (*replica, sealed.segment) {
             return Err(StoreError::Taken);
         }
-        if held.disk.is_resting() {
+        if disk.is_resting() {
             return Ok(false);
         }
-        held.disk.mend(Filling { slot: held.slot, record: held.record, stored: &sealed.stored })?;
+        disk.mend(Filling { slot, record, stored: &sealed.stored })?;
         Ok(true)
     }
 
@@ -117,13 +118,9 @@ impl Store {
                 Filling { slot, record, stored: &sealed.stored }
             })
             .collect();
-        disk.fill(&fillings)?;
-        let replaced = self.publish(*number, disk, &fillings)?;
-        if !replaced.is_empty() {
-            let _surgery = lock(&self.surgery);
-            // Their disk is failing. If it keeps the records, the next start sees that they are older.
-            let _ = self.erase(replaced);
-        }
+        let is_new = |it: &Filling| self.segment(replica.id, it.record.segment.index).is_none();
+        let new: Vec<_> = fillings.iter().map(is_new).collect();
+        disk.fill(&fillings, || self.publish(*number, disk, fillings.iter().zip(new)))?;
         self.attached().iter().for_each(|(_, disk)| disk.free_quarantined_copies(&fillings));
         Ok(fillings.len())
     }
@@ -136,22 +133,39 @@ impl Store {
         Record { replica: *replica, segment, written_s: now_s.max(earliest_s) }
     }
 
-    /// Lets durable segments be found, and returns the slots that they replace.
-    fn publish(&self, number: u16, disk: &Arc<Disk>, filled: &[Filling]) -> io::Result<Vec<Spot>> {
+    /// Lets durable segments be found. Each comes with whether its place was empty before the write.
+    /// It returns the slots that are not needed, since another writer has just filled that place here.
+    fn publish<'a>(
+        &self,
+        number: u16,
+        disk: &Arc<Disk>,
+        filled: impl Iterator<Item = (&'a Filling<'a>, bool)>,
+    ) -> io::Result<Vec<u32>> {
         let mut state = self.state_mut();
         state.check_attached(number, disk)?;
-        let spot = |filling: &Filling| Spot { disk: number, slot: filling.slot };
-        Ok(filled.iter().filter_map(|one| state.index.insert(&one.record, spot(one))).collect())
+        let mut needless = Vec::new();
+        for (&Filling { slot, record, .. }, was_empty) in filled {
+            let rival = state.index.get(record.replica.id, record.segment.index);
+            let is_same =
+                |(it, spot): (Record, Spot)| it.segment == record.segment && spot.disk == number;
+            if was_empty && rival.is_some_and(is_same) {
+                needless.push(slot);
+            } else {
+                state.index.insert(&record, Spot { disk: number, slot });
+            }
+        }
+        Ok(needless)
     }
 
     /// Checks every stored byte of a segment, and puts its record right if that has rotted.
     pub fn scrub(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
-        let held = self.held(replica, index)?;
-        let stored = held.disk.read(held.slot)?;
-        self.layout.check(&stored, &held.record.segment.sealed).map_err(|_| StoreError::Rotten)?;
+        self.in_any_copy(&self.copies(replica, index), |held| {
+            let stored = held.disk.read(held.spot.slot)?;
+            self.layout.check(&stored, &held.record.segment.sealed).map_err(|_| StoreError::Rotten)
+        })?;
         let _surgery = lock(&self.surgery);
         let held = self.held(replica, index)?;
-        Ok(held.disk.refresh_record(held.slot, &held.record)?)
+        Ok(held.disk.refresh_record(held.spot.slot, &held.record)?)
     }
 
     /// Mends a segment whose sealed bytes are sound, and whose stored Merkle paths are not.
@@ -164,12 +178,16 @@ impl Store {
     }
 
     /// Deletes each replica's segments beyond the number given, and says how many there were.
-    pub fn delete(&self, cuts: &[(ReplicaId, u32)], _: DeletePermit) -> Result<usize, StoreError> {
+    pub fn delete(
+        &self,
+        cuts: &[(ReplicaId, u32)],
+        permit: DeletePermit,
+    ) -> Result<usize, StoreError> {
         let _surgery = lock(&self.surgery);
         let cut = |&(replica, keep)| self.state_mut().index.truncate(replica, keep);
         let spots: Vec<_> = cuts.iter().flat_map(cut).collect();
         let deleted = spots.len();
-        self.erase(spots)?;
+        self.erase(spots, permit)?;
         Ok(deleted)
     }
 
@@ -178,11 +196,11 @@ impl Store {
         &self,
         replica: ReplicaId,
         index: u32,
-        _: DeletePermit,
+        permit: DeletePermit,
     ) -> Result<(), StoreError> {
         let _surgery = lock(&self.surgery);
-        let spot = self.state_mut().index.remove(replica, index);
-        Ok(self.erase(Vec::from_iter(spot))?)
+        let spots = self.state_mut().index.remove(replica, index);
+        Ok(self.erase(spots, permit)?)
     }
 
     /// Tries again to free the slots that a failing disk could not erase.
@@ -191,11 +209,11 @@ impl Store {
     }
 
     /// Frees slots that the index no longer names. The caller holds `surgery`.
-    pub(super) fn erase(&self, spots: Vec<Spot>) -> io::Result<()> {
+    fn erase(&self, spots: Vec<Spot>, permit: DeletePermit) -> io::Result<()> {
         let by_disk = spots.into_iter().sorted().map(|it| (it.disk, it.slot)).into_group_map();
         let erase = |(number, slots): (u16, Vec<u32>)| {
             let disk = self.state().disk(number);
-            disk.map_or(Ok(()), |disk| disk.erase(&slots))
+            disk.map_or(Ok(()), |disk| disk.erase(&slots, permit))
         };
         // One failing disk must not keep the others from being freed.
         by_disk.into_iter().map(erase).collect::<Vec<_>>().into_iter().collect()

@@ -54,8 +54,9 @@ impl Node {
             NodeOffer { address: status.address, capacity_segments: status.capacity_segments };
         loop {
             let mut space = *lock(&self.space);
-            // The ledger counts the trash as deleted, and must not plan to fill its room.
-            space.used_segments = space.used_segments.saturating_sub(self.trash().segments);
+            // The ledger knows of neither trash nor duplicates, and must not plan to fill their room.
+            let unknown = self.trash().segments + self.store.duplicate_segments();
+            space.used_segments = space.used_segments.saturating_sub(unknown);
             if let Some(offer) = correction(&known, &self.full_offer, space) {
                 tracing::info!(offer.address, offer.capacity_segments, "making a new offer");
                 return Ok(self.network.submit(Action::Offer(offer)).await.map(drop)?);

@@ -160,3 +160,53 @@ fn the_room_for_batches_to_come_is_kept_on_a_file_system_that_is_smaller_than_th
     assert_eq!(store.space().free_segments, 0);
     store.put_owed(&replica(1), &sealed(1, 0)).unwrap();
 }
+
+/// Two disks that each have the same three segments, as after `cp -a`.
+fn a_disk_and_its_copy() -> [tempfile::TempDir; 2] {
+    let disks = [tempdir().unwrap(), tempdir().unwrap()];
+    put(&open(disks[0].path()), 1, 0..3).unwrap();
+    for file in [TABLE, MIRROR, SHELF] {
+        fs::copy(disks[0].path().join(file), disks[1].path().join(file)).unwrap();
+    }
+    disks
+}
+
+#[test]
+fn two_disks_with_the_same_segments_make_up_for_each_other_and_neither_is_erased() {
+    let uses: [fn(&Store, u32); 3] = [
+        |store, index| store.scrub(replica(1).id, index).unwrap(),
+        |store, index| prove(store, 1, 3, layout().leaves(index)).unwrap(),
+        |store, index| {
+            assert!(
+                sealed(1, index).segment.data.matches(&store.read(replica(1).id, index).unwrap())
+            )
+        },
+    ];
+    let [rotten, partial] = a_disk_and_its_copy();
+    flip_bit(&rotten.path().join(SHELF), 5);
+    let shelf = File::options().write(true).open(partial.path().join(SHELF)).unwrap();
+    shelf.set_len(layout().stored_bytes() as u64).unwrap();
+    let contents = || {
+        [&rotten, &partial]
+            .map(|it| [TABLE, SHELF].map(|name| fs::read(it.path().join(name)).unwrap()))
+    };
+    let before = contents();
+    for order in [[&rotten, &partial], [&partial, &rotten]] {
+        for check in uses {
+            let store = try_open("one", &order.map(|it| (it.path(), 9))).unwrap();
+            (0..3).for_each(|index| check(&store, index));
+            assert!(contents() == before, "a disk was changed");
+        }
+    }
+}
+
+#[test]
+fn either_of_two_disks_with_the_same_segments_can_be_unplugged() {
+    for unplugged in 0..2 {
+        let disks = a_disk_and_its_copy();
+        let store = try_open("one", &disks.each_ref().map(|it| (it.path(), 9))).unwrap();
+        fs::remove_dir_all(&disks[unplugged]).unwrap();
+        assert!(store.check_disks());
+        assert_whole(&store, 1, 3);
+    }
+}
