@@ -8,7 +8,7 @@ use daemon::{blocking, lock};
 use futures::{StreamExt, stream};
 use proof::{Batch, CHUNK_BYTES};
 use protocol::calls::question::Locate;
-use protocol::calls::tails::{BatchesOf, SegmentBatches};
+use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
 use protocol::{Action, PlacedBatch, ReplicaId, Stage, TailSegment};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -203,7 +203,19 @@ impl TailKeeper {
         segment: u32,
     ) -> Result<Vec<BatchKey>, StoreError> {
         let question = BatchesOf { sector: replica.sector, segment };
-        let listed = self.network.ask(&question, READ_ASK_TIMEOUT).await.ok().flatten();
+        let listed = self.network.ask(&question, READ_ASK_TIMEOUT).await;
+        // The ledger forgets a segment's batches, and the node may have stopped before it marked them.
+        if matches!(listed, Ok(None))
+            && let Ok(Some(roots)) =
+                self.network.ask(&DataRootsOf(replica.sector), READ_ASK_TIMEOUT).await
+            && let Some(&root) = roots.get(segment as usize)
+        {
+            return self
+                .masked
+                .batches_with_root(replica, segment, root)
+                .ok_or(StoreError::NotHeld);
+        }
+        let listed = listed.ok().flatten();
         let is_final = listed.as_ref().is_some_and(|listed| listed.is_complete);
         let listed = listed.map_or_else(Vec::new, |listed| listed.batches);
         let mut held = self.masked.batches.in_segment(replica, segment);

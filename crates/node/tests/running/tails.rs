@@ -377,3 +377,19 @@ async fn a_segment_counts_against_the_ration_until_it_is_sealed_and_not_until_it
     until(async || vitals().await.committed_segments == 1).await;
     assert_eq!(another().await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_masked_segment_is_served_whole_although_the_ledger_forgot_its_batches_before_the_node_saw_them()
+ {
+    let (mut rig, [first, second]) = Rig::with_tail().await;
+    let upload = |first_page| Upload { first_page, ..first_batch(0, pages(first_page as u8, 1)) };
+    let unmarked = rig.mask(0, upload(3)).await.unwrap();
+    let _unsaved = rig.mask(0, upload(4)).await.unwrap();
+    rig.stop_and_wait(0).await;
+    let root = data_root(&[first, second, unmarked]);
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    rig.book().batches.clear();
+    rig.book().data_roots = Some(vec![root]);
+    rig.restart(0).await;
+    assert!(root.matches(&rig.read_segment(&rig.verifier).await.unwrap()));
+}
