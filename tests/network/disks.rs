@@ -9,6 +9,7 @@ use node::DiskConfig;
 use protocol::Receipt;
 use rig::{BUCKET, Process, Ran, Rig, Setup, allocated_bytes, random_bytes, wait_for};
 
+use crate::endings::close_sectors;
 use crate::restores::batch_files;
 
 const AMPLE_BYTES: u64 = 1 << 30;
@@ -243,4 +244,35 @@ async fn a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has(
         let metric = format!(r#"node_tail_segments{{stage="{stage}"}}"#);
         wait_for("its seal", async || node.metric(&metric).await == 0.0).await;
     }
+}
+
+#[tokio::test]
+async fn with_three_operators_a_disk_that_is_replaced_late_passes_again() {
+    let (rig, node) = three_nodes().await;
+    let bytes = random_bytes(200_000);
+    let receipt = rig.save("file", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    fs::rename(&node.data_dir, rig.path("dead")).unwrap();
+    rig.wait_for_windows(3).await;
+    assert!(rig.status().await.under_replicated > 0);
+    node.kill().await;
+    fs::create_dir(&node.data_dir).unwrap();
+    node.restart().await;
+    wait_for("three replicas", async || rig.status().await.under_replicated == 0).await;
+    assert_it_alone_can_serve(&rig, &node, &receipt, &bytes).await;
+}
+
+#[tokio::test]
+async fn a_running_node_s_dead_disk_is_repaired_elsewhere() {
+    let (rig, node) = three_nodes().await;
+    rig.save("sealed", &random_bytes(200_000)).await;
+    rig.wait_until_tails_are_deleted().await;
+    close_sectors(&rig).await;
+    rig.save("masked", &random_bytes(1000)).await;
+    fs::rename(&node.data_dir, rig.path("dead")).unwrap();
+    rig.add_node("elsewhere").await;
+    wait_for("three replicas on the others", async || {
+        rig.node_status(&node).await.replicas == 0 && rig.status().await.under_replicated == 0
+    })
+    .await;
 }

@@ -83,21 +83,14 @@ impl Node {
         let SectorInfo { data_root, segments, .. } = info;
         let contents = Contents { data_root, segments, placeholders: seat.placeholders };
         let absent = self.absent(id, sealed);
-        let has_room = self.has_room_for(&absent);
-        let tails = self.tails.clone();
-        let needed = absent.len() as u64;
-        if !has_room && blocking(move || tails.make_room(needed)).await {
+        // The replica is never given up, since it could then not pass again even if it were refilled,
+        // and there may be no other node to take it. Its misses start a repair.
+        if !self.has_room_for(&absent) {
+            let (tails, needed) = (self.tails.clone(), absent.len() as u64);
+            blocking(move || tails.make_room(needed)).await;
             return Err(StoreError::Full.into());
         }
         let is_tail_lost = seat.unsealed > 0 && !self.store.has_first_disk();
-        let holds_none = self.store.count_from(id, 0) == 0 && (seat.unsealed == 0 || is_tail_lost);
-        if holds_none && (is_tail_lost || !has_room) && self.can_be_spared(id, &info, wound) {
-            tracing::error!(replica = %id, "giving up a lost replica that there is no room for");
-            return Ok(self.network.submit(Action::GiveUp(vec![id])).await.map(drop)?);
-        }
-        if !has_room {
-            return Err(StoreError::Full.into());
-        }
         let lacking = match wound.suspect {
             true => self.unsound(id, (0..sealed).collect()).await,
             false => absent,
@@ -124,13 +117,5 @@ impl Node {
             self.network.submit(Action::ReportDamage { replica, segments }).await?;
         }
         Ok(())
-    }
-
-    /// Giving up costs the collateral, and a loose disk may come back, so it waits a window. Such
-    /// a disk could hold the last copy unless both others are passing.
-    fn can_be_spared(&self, id: ReplicaId, info: &SectorInfo, wound: &Wound) -> bool {
-        let mut others = info.seats.iter().filter(|seat| seat.replica != id);
-        wound.since.elapsed() >= self.profile().window()
-            && (self.store.absent_disks() == 0 || others.all(|seat| seat.passing))
     }
 }

@@ -9,7 +9,6 @@ use protocol::ReplicaId;
 /// What is known to be wrong with a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Wound {
-    pub(super) since: Instant,
     /// Whether segments that are held may be bad, so that all of them must be read.
     pub(super) suspect: bool,
     due: Instant,
@@ -31,7 +30,7 @@ impl Wounds {
     }
 
     fn wound(&mut self, replica: ReplicaId, now: Instant) -> &mut Wound {
-        self.0.entry(replica).or_insert(Wound { since: now, suspect: false, due: now })
+        self.0.entry(replica).or_insert(Wound { suspect: false, due: now })
     }
 
     pub(crate) fn contains(&self, replica: ReplicaId) -> bool {
