@@ -67,8 +67,12 @@ fn a_segment_moved_off_a_failing_disk_is_the_one_that_counts_after_a_restart() {
         fs::write(failing.path().join(TABLE), &old_table).unwrap();
         let store = try_open("one", &order).unwrap();
         assert_whole(&store, 1, 1);
-        assert_eq!(store.space().used_segments, 1);
+        assert_eq!((store.space().used_segments, store.duplicate_segments()), (2, 1));
     }
+    let store = try_open("one", &disks).unwrap();
+    assert_eq!(store.spot(&Target::sealed(replica(1).id, 1, 0)).unwrap().disk, 1);
+    store.delete(&[(replica(1).id, 0)], node::DeletePermit::FOR_TESTS).unwrap();
+    assert_eq!(store.space().used_segments, 0);
 }
 
 #[test]

@@ -306,7 +306,7 @@ async fn pads_are_replaced_after_a_change_of_seal() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_given_up_only_if_both_others_pass() {
+async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_never_given_up() {
     let (rig, _) = Rig::with_tail().await;
     rig.edit_sector(|sector| sector.seats[1].passing = false);
     std::fs::rename(&rig.nodes[0].config.data_dir, rig.folder.path().join("loose")).unwrap();
@@ -314,7 +314,8 @@ async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_given_up_only_if_both
     rig.wait_for_calls::<RosterOf>(AUDITS / 2).await;
     assert!(!rig.has_sent(0, give_up()));
     rig.edit_sector(|sector| sector.seats[1].passing = true);
-    until(async || rig.has_sent(0, give_up())).await;
+    rig.wait_for_calls::<RosterOf>(AUDITS / 2).await;
+    assert!(!rig.has_sent(0, give_up()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
