@@ -15,6 +15,7 @@ mod crashes;
 mod damage;
 mod dashboard;
 mod decoders;
+mod departed;
 mod deploy;
 mod devnet;
 mod disks;

@@ -17,7 +17,7 @@ async fn told(rig: &Rig, node: &Process) -> String {
     rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok()
 }
 
-async fn wait_until_replaced(rig: &Rig, node: &Process) {
+pub(crate) async fn wait_until_replaced(rig: &Rig, node: &Process) {
     wait_for("its replicas to be replaced", async || rig.node_status(node).await.replicas == 0)
         .await;
 }

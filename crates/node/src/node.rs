@@ -46,8 +46,8 @@ pub struct Node {
     pub(crate) reads: Reads,
     pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
-    /// The sectors of which the last audit found a copy on standby.
-    pub(crate) standby: watch::Sender<BTreeSet<SectorId>>,
+    /// The sectors of which the last audit found a copy on standby, by their owners.
+    pub(crate) standby: watch::Sender<BTreeSet<(PublicKey, SectorId)>>,
     pub(crate) discovery: Discovery,
     pub(crate) witness: Arc<LogWitness>,
     /// Bounds the segments that are in memory to be restored.
@@ -174,6 +174,12 @@ impl Node {
             held.id == replica && index >= first && self.store.segment(replica, index).is_none()
         });
         self.store.count_from(replica, first) + only_masked.count() as u64
+    }
+
+    /// Whose sector this is, if any part of it is held.
+    pub(crate) fn owner_of(&self, sector: SectorId) -> Option<PublicKey> {
+        let masked = || Some(self.masked.batches.segments_of(sector).first()?.0);
+        Some(self.store.replica_of(sector).or_else(masked)?.owner)
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

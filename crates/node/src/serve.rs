@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use daemon::lock;
 use net::Router;
-use protocol::calls::directory::{FindReplicas, ListNodes};
+use protocol::calls::directory::{FindReplicas, ListNodes, ListStandby};
 use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
 use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
@@ -83,6 +83,9 @@ impl Node {
                 |node: Arc<Self>, _, from, ListNodes| async move {
                     node.discovery.list_nodes(from).await
                 },
+            )
+            .route::<ListStandby>(
+                |node: Arc<Self>, caller, _| async move { node.list_standby(caller) },
             )
             .route::<ListRoots>(|node: Arc<Self>, caller, call: ListRoots| async move {
                 node.claim_uplink_for_roots(caller, call.replica)?;

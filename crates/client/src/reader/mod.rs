@@ -4,6 +4,7 @@ mod atlas;
 mod batches;
 mod cache;
 mod crawl;
+mod departed;
 mod file;
 mod heat;
 mod link;
@@ -31,6 +32,7 @@ use tokio::time::Instant;
 
 use self::atlas::Atlas;
 pub use self::cache::ReadCache;
+use self::departed::Departed;
 pub use self::file::ReadOptions;
 use self::link::Link;
 use self::prefix::{Checked, Prefix};
@@ -64,6 +66,7 @@ struct Shared {
     read_ahead_bytes: Arc<Semaphore>,
     demands: Semaphore,
     search: Search,
+    departed: Departed,
     busy_timeout: Duration,
 }
 
@@ -109,6 +112,7 @@ impl Reader {
     pub fn with_busy_timeout(network: Network, busy_timeout: Duration) -> Self {
         let reputations = Reputations::new(network.genesis().profile.segment_bytes());
         Self(Arc::new(Shared {
+            departed: Departed::new(&network.genesis().profile),
             network,
             atlas: Mutex::default(),
             reputations: Mutex::new(reputations),

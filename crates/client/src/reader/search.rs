@@ -139,8 +139,22 @@ impl Reader {
         contacts.extend(nodes.iter().take(room).cloned());
     }
 
-    /// Like [`Reader::race`], but falls back on a search where one is allowed.
+    /// Like [`Reader::race`], but falls back on a search where one is allowed, and last on the nodes
+    /// that have left.
     pub(super) async fn race_or_search<C: Call<Reply = Result<R, NodeError>>, R, T>(
+        &self,
+        errand: Errand<'_>,
+        call: impl Fn(PublicKey, ReplicaId) -> C,
+        check: impl Fn(R) -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let error = match self.race_or_crawl(errand, &call, &check).await {
+            Err(error @ ReadError::Unavailable { .. }) => error,
+            outcome => return outcome,
+        };
+        Box::pin(self.race_departed(errand, call, check)).await.ok_or(error)
+    }
+
+    async fn race_or_crawl<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
@@ -159,10 +173,8 @@ impl Reader {
         if let Some(Ok(read)) = by_ledger {
             return Ok(read);
         }
-        let attempt = |(node, replica): Holder, progress: Progress| {
-            let (call, check, owner) = (&call, &check, sector.owner);
-            let call = move || call(owner, replica);
-            async move { self.try_until_not_busy(&node, errand, call, check, &progress).await }
+        let attempt = |holder: Holder, progress: Progress| {
+            self.try_until_not_busy(holder, sector.owner, errand, &call, &check, progress)
         };
         let not_found = match Box::pin(self.search(errand, &sector, attempt)).await {
             Ok(read) => return Ok(read),
@@ -229,18 +241,19 @@ impl Reader {
         Err(ReadError::Unavailable { sector: id, last })
     }
 
-    async fn try_until_not_busy<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn try_until_not_busy<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
-        node: &Peer,
+        (node, replica): Holder,
+        owner: PublicKey,
         errand: Errand<'_>,
-        call: impl Fn() -> C,
+        call: &impl Fn(PublicKey, ReplicaId) -> C,
         check: &impl Fn(R) -> Option<T>,
-        progress: &Progress,
+        progress: Progress,
     ) -> Result<T, Miss> {
         let deadline = Instant::now() + self.0.busy_timeout;
         let mut pause = FIRST_BUSY_PAUSE;
         loop {
-            match self.try_node(node, errand, call(), check, progress).await {
+            match self.try_node(&node, errand, call(owner, replica), check, &progress).await {
                 Err(miss) if miss.busy && Instant::now() < deadline => sleep(pause).await,
                 outcome => return outcome,
             }

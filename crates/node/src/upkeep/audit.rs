@@ -60,7 +60,7 @@ impl Node {
                 Action::StandBy { segments, ends } => {
                     self.retention.confirm(id, segments, ends, now, now_s());
                     self.retention.stand_by(id, now_s());
-                    standby.insert(id.sector);
+                    standby.extend(self.owner_of(id.sector).map(|owner| (owner, id.sector)));
                 }
                 Action::Release => released.push(id),
             }

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use codec::AtMost;
+use net::Principal;
+use protocol::calls::directory::MAX_STANDBY_SECTORS;
+use protocol::calls::node::NodeError;
 use protocol::calls::question::WantedFrom;
 use protocol::calls::tails::DataRootsOf;
-use protocol::{Action, SectorId, SegmentSet};
+use protocol::{Action, PublicKey, SectorId, SegmentSet};
 use tokio::time::sleep;
 
 use super::Setback;
@@ -17,12 +21,25 @@ impl Node {
         standby.mark_changed();
         while standby.changed().await.is_ok() {
             let sectors = standby.borrow_and_update().clone();
-            for sector in sectors {
+            for (_, sector) in sectors {
                 if let Err(setback) = self.offer_segments(sector).await {
                     tracing::warn!(%sector, %setback, "cannot offer a copy yet");
                 }
             }
         }
+    }
+
+    /// Tells an owner which of its sectors are on standby here.
+    pub(crate) fn list_standby(
+        &self,
+        owner: PublicKey,
+    ) -> Result<AtMost<SectorId, MAX_STANDBY_SECTORS>, NodeError> {
+        let standby = self.standby.borrow();
+        let mut own = standby.range((owner, SectorId(0))..=(owner, SectorId(u64::MAX))).peekable();
+        if own.peek().is_some() {
+            net::send_as(Principal::Member(owner)).map_err(|_| NodeError::Busy)?;
+        }
+        Ok(AtMost(own.map(|&(_, sector)| sector).take(MAX_STANDBY_SECTORS).collect()))
     }
 
     /// Verifiers refuse a whole offer for one bad segment, so each is decoded first.

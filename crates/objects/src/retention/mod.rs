@@ -1,6 +1,7 @@
 //! Keeping on the network what must stay there. Only the leader does this, apart from a renewal that
 //! a tenant asks for.
 
+mod departed;
 mod entries;
 mod keeping;
 mod locks;

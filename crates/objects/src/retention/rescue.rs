@@ -3,8 +3,10 @@
 //! Repair copies whole segments. If the last copy of a shared segment has only its first batches, no
 //! repairer can check those, but the catalogue's receipts can. So the gateway reads each such file
 //! and saves it again under its own serial, which keeps its place in the order and charges nobody.
+//!
+//! It does the same if the last copy is on a node that has left, from which no repair is dealt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use archive::Draft;
@@ -18,6 +20,7 @@ use protocol::{Claim, Receipt, SectorId, SegmentSet, Window};
 use tokio::sync::Mutex;
 
 use super::Retention;
+use super::departed::DepartedCopies;
 use crate::context::ASK_TIMEOUT;
 use crate::failure::Failure;
 
@@ -34,6 +37,7 @@ pub(crate) struct Rescue {
 #[derive(Default)]
 struct Notes {
     losses: Losses,
+    departed: DepartedCopies,
     /// Every claim up to here has been compared with those losses.
     scanned_through: Serial,
     /// The catalogue's gaps before that scan. Reading one adds claims with old serials.
@@ -41,10 +45,12 @@ struct Notes {
     casualties: BTreeMap<Serial, Casualty>,
 }
 
-/// The segments of our sectors that the ledger lists as lost.
+/// The segments of our sectors that repair cannot reach.
 #[derive(Default)]
 struct Losses {
     segments: BTreeMap<SectorId, SegmentSet>,
+    /// Those sectors of which a node that has left says that it has a copy.
+    with_departed: BTreeSet<SectorId>,
 }
 
 /// An entry whose record or bytes lie in a lost segment.
@@ -80,7 +86,10 @@ impl Rescue {
             *notes = Notes::default();
             return Ok(());
         }
-        let losses = Losses::fetch(retention).await?;
+        let mut losses = Losses::fetch(retention).await?;
+        for (sector, unproved) in notes.departed.survey(retention).await? {
+            losses.add_departed_copy(sector, unproved);
+        }
         notes.take_in(losses);
         if notes.losses.segments.is_empty() {
             return Ok(());
@@ -163,6 +172,14 @@ impl Losses {
             next = page.next;
         }
         Ok(losses)
+    }
+
+    fn add_departed_copy(&mut self, sector: SectorId, unproved: SegmentSet) {
+        let segments = self.of(sector) | unproved;
+        if !segments.is_empty() {
+            self.segments.insert(sector, segments);
+            self.with_departed.insert(sector);
+        }
     }
 
     fn of(&self, sector: SectorId) -> SegmentSet {
@@ -263,7 +280,14 @@ impl Pass<'_> {
         let Some(receipt) = retention.catalogue.receipt_unless_ended(claim).await? else {
             return Ok(None);
         };
-        if !matches!(self.condition(&receipt).await?, Condition::Stranded | Condition::EntryLost) {
+        let may_be_read = match self.condition(&receipt).await? {
+            Condition::Stranded | Condition::EntryLost => true,
+            Condition::Unproven | Condition::Lost => {
+                Footprint::of(&receipt).sectors().any(|it| self.losses.with_departed.contains(&it))
+            }
+            _ => false,
+        };
+        if !may_be_read {
             return Ok(None);
         }
         let drafts = self.rewrite_parts(&receipt).await?;
@@ -339,7 +363,7 @@ mod tests {
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();
         let segments = [(SectorId(0), SegmentSet::only(0))].into();
-        notes.take_in(Losses { segments });
+        notes.take_in(Losses { segments, ..Losses::default() });
         notes.scan(&catalogue).await.unwrap();
 
         catalogue.record(receipt(1, "old", file())).await.unwrap();
@@ -358,7 +382,7 @@ mod tests {
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();
         let segments = [(SectorId(0), SegmentSet::only(0))].into();
-        notes.take_in(Losses { segments });
+        notes.take_in(Losses { segments, ..Losses::default() });
         notes.scan(&catalogue).await.unwrap();
 
         catalogue.record(receipt(1, "old", file())).await.unwrap();

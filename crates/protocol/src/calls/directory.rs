@@ -71,3 +71,15 @@ pub struct ListNodes;
 call!(ListNodes, "node/directory/1" => Result<AtMost<Peer, MAX_LISTED_NODES>, NodeError>,
     CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_LISTED_NODES * 300);
+
+/// Asks a node which of the caller's degraded sectors it has an unlisted copy of. A member offers
+/// such copies to the ledger, and a node that has left cannot.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListStandby;
+
+/// The most sectors in an answer to [`ListStandby`].
+pub const MAX_STANDBY_SECTORS: usize = 1 << 16;
+
+call!(ListStandby, "node/standby/1" => Result<AtMost<SectorId, MAX_STANDBY_SECTORS>, NodeError>,
+    CLASS: TrafficClass = TrafficClass::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_STANDBY_SECTORS * 16);

@@ -1,0 +1,37 @@
+# An evicted node with the last copy was no source
+
+**Who found it.** The project's own record admitted it, in [the cost of offers](offers.md#the-cost). An independent tester, a model, reproduced it.
+
+## How it showed
+
+A node was replaced and evicted while it was down. The sector's three holders then lost their disks, and the evicted node came back with its own. The files could not be read by name, and were never repaired.
+
+## The cause
+
+Readers asked only the holders that the ledger lists. A copy gets on that list by being offered, and the ledger takes no offer from a node that has left.
+
+## The fix
+
+The ledger still knows each such node's last address. When every listed holder has failed a read, the reader now asks those that still answer. Gateways, nodes and the command line share that reader.
+So the file reads by name, and holders with empty disks heal from it, which keeps the old receipts good.
+
+If the holders are dead, or have been replaced with placeholders, nobody heals, and the ledger deals no repair. For that case the gateway asks each such node once a window which of its sectors are on standby there, with the new call `node/standby/1`.
+The job `rescue` saves their files again if a segment is lost, or if no replica has passed for `repair_after` windows.
+
+| rejected | why |
+|---|---|
+| The search that receipts use | It starts from a receipt's first holders and the directory, and so misses a node that got its copy by repair. It also calls every member for each lost file |
+| Rescue only what the ledger lists as lost | A sector whose holders are all absent is never listed |
+| Let such a node offer | That is the simplest, and needs no gateway, but it changes the ledger's rules |
+
+## The tests
+
+`holders_with_empty_disks_refill_them_from_an_evicted_node` and `a_file_whose_holders_are_dead_is_saved_again_from_an_evicted_node`, in `tests/network/departed.rs`.
+
+## The cost
+
+A read that every holder has failed may wait a second more for the list of those nodes, which a reader fetches at most eight times a window. A departed node that stalls can delay such a read by 5 s and 4 s for each megabyte.
+
+## What remains
+
+When the holders are dead, the file needs its gateway to get new replicas, and its old receipt reads it only while the departed node runs. `audit` calls it lost or unproven until then. Offers from departed nodes would end both.

@@ -1,0 +1,59 @@
+//! The last copy of a file is on a node that has left the network, and still runs.
+
+use bytes::Bytes;
+use protocol::Profile;
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+
+use crate::damage::three_nodes;
+use crate::outages::wait_until_replaced;
+
+/// Saves a file, has one of its nodes replaced and evicted, and kills the rest. The evicted one is first.
+async fn evict_one_and_kill_the_rest() -> (Rig, Bytes, Vec<Process>) {
+    let profile = Profile { redeem_windows: 1, repair_after: 2, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(200_000));
+    rig.save("file", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    rig.gateways()[0].kill().await;
+    let node = &rig.nodes()[0];
+    node.kill().await;
+    rig.add_node("elsewhere").await;
+    wait_until_replaced(&rig, node).await;
+    rig.cli(["treasury", "evict", &node.id.to_string()]).await.ok();
+    wait_for("it to go", async || rig.status().await.nodes.iter().all(|it| it.id != node.id)).await;
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+    let nodes = rig.nodes();
+    for holder in &nodes[1..] {
+        holder.kill().await;
+    }
+    (rig, bytes, nodes)
+}
+
+#[tokio::test]
+async fn holders_with_empty_disks_refill_them_from_an_evicted_node() {
+    let (rig, bytes, nodes) = evict_one_and_kill_the_rest().await;
+    nodes[1..].iter().for_each(Process::empty_data_dir);
+    for node in &nodes {
+        node.restart().await;
+    }
+    wait_for("a read", async || rig.read("file").await.is_ok_and(|read| read == bytes)).await;
+    rig.wait_for_windows(1).await;
+    wait_for("three replicas", async || rig.status().await.under_replicated == 0).await;
+    nodes[0].kill().await;
+    let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_file_whose_holders_are_dead_is_saved_again_from_an_evicted_node() {
+    let (rig, bytes, nodes) = evict_one_and_kill_the_rest().await;
+    nodes[0].restart().await;
+    wait_for("a read", async || rig.read("file").await.is_ok_and(|read| read == bytes)).await;
+    for region in ["north", "south", "west"] {
+        rig.add_node(region).await;
+    }
+    wait_for("new replicas", async || rig.gateways()[0].log().contains("saved a file again")).await;
+    nodes[0].kill().await;
+    let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
