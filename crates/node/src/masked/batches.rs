@@ -253,33 +253,39 @@ impl BatchStore {
     }
 
     fn take_blank(&self) -> io::Result<(PathBuf, File)> {
-        let take = || {
-            let path = lock(&self.blanks).pop().ok_or(io::ErrorKind::NotFound)?;
-            File::options().write(true).open(&path).map(|file| (path, file))
-        };
-        take().or_else(|_: io::Error| {
-            // They have run out, or the folder has been emptied.
-            let stale = std::mem::take(&mut *lock(&self.blanks));
-            stale.iter().for_each(|path| remove_with_marker(path));
-            self.prepare_blanks()?;
-            take()
-        })
+        let open = |path: PathBuf| File::options().write(true).open(&path).map(|file| (path, file));
+        // Those that cannot be opened are passed over, since the folder may have been emptied.
+        for path in std::iter::from_fn(|| lock(&self.blanks).pop()) {
+            match open(path.clone()) {
+                Ok(blank) => return Ok(blank),
+                Err(_) => file::remove(&path),
+            }
+        }
+        // One is kept back, or other writers could take them all first.
+        let mut paths = self.create_blanks(BLANKS / 2)?;
+        let own = paths.swap_remove(0);
+        lock(&self.blanks).extend(paths);
+        open(own)
     }
 
     /// Creates empty files for the next batches, if few are left.
     pub(crate) fn prepare_blanks(&self) -> io::Result<()> {
         let missing = BLANKS.saturating_sub(lock(&self.blanks).len());
-        if missing < BLANKS / 2 {
-            return Ok(());
+        if missing >= BLANKS / 2 {
+            let paths = self.create_blanks(missing)?;
+            lock(&self.blanks).extend(paths);
         }
+        Ok(())
+    }
+
+    fn create_blanks(&self, count: usize) -> io::Result<Vec<PathBuf>> {
         file::ensure_folder(&self.folder)?;
         let path = |_| self.folder.join(format!("{NAME_PREFIX}{:016x}", rand::random::<u64>()));
-        let paths: Vec<_> = (0..missing).map(path).collect();
+        let paths: Vec<_> = (0..count).map(path).collect();
         (paths.iter().try_for_each(|path| File::create_new(path).map(drop)))
             .and_then(|()| file::sync(&self.folder))
             .inspect_err(|_| paths.iter().for_each(|path| remove_with_marker(path)))?;
-        lock(&self.blanks).extend(paths);
-        Ok(())
+        Ok(paths)
     }
 
     /// Records for good that the ledger has listed these batches.
@@ -522,4 +528,31 @@ fn read_header(path: &Path) -> io::Result<Option<(Header, usize)>> {
 fn first_key(replica: ReplicaId, segment: u32) -> BatchKey {
     let batch = Batch { first_page: 0, pages: 0, hash: DataRoot([0; 32]) };
     BatchKey { replica, placed: PlacedBatch { segment, batch }, pad: PadId(0) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn writers_that_run_out_of_blanks_together_each_get_one() {
+        const WRITERS: usize = 4 * BLANKS;
+        let folder = tempfile::tempdir().unwrap();
+        let [tails, certificates] = ["tails", "certificates"].map(|it| folder.path().join(it));
+        let store = BatchStore::new(tails, certificates, Quarantine::in_folder(folder.path()));
+        let start = Barrier::new(WRITERS + 1);
+        std::thread::scope(|scope| {
+            // They all wait for this lock, and then find that there is none.
+            let _empty = lock(&store.blanks);
+            for _ in 0..WRITERS {
+                scope.spawn(|| {
+                    start.wait();
+                    (0..BLANKS).for_each(|_| assert!(store.take_blank().unwrap().0.exists()));
+                });
+            }
+            start.wait();
+        });
+    }
 }
