@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use node::DiskConfig;
@@ -26,14 +26,18 @@ pub(crate) async fn wait_until_disks_match_the_ledger(rig: &Rig) {
 }
 
 /// Every sector is on the same three nodes, so that only healing can mend one.
-async fn three_nodes() -> (Rig, Process) {
+pub(crate) async fn three_nodes() -> (Rig, Process) {
     let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
     let node = rig.nodes().swap_remove(0);
     (rig, node)
 }
 
 /// Gives a node further disks, and leaves `first_bytes` of room on its first.
-async fn add_disks<const N: usize>(rig: &Rig, node: &Process, first_bytes: u64) -> [PathBuf; N] {
+pub(crate) async fn add_disks<const N: usize>(
+    rig: &Rig,
+    node: &Process,
+    first_bytes: u64,
+) -> [PathBuf; N] {
     let paths = std::array::from_fn(|number| node.dir.join(format!("disk-{number}")));
     paths.iter().for_each(|path| fs::create_dir(path).unwrap());
     let disk = |path| DiskConfig { path, capacity_bytes: AMPLE_BYTES };
@@ -164,7 +168,7 @@ async fn a_node_that_is_full_is_given_no_more_and_keeps_proving() {
 }
 
 /// With three nodes, uploads are refused until one that was out of action offers pads again.
-async fn save_patiently(rig: &Rig, key: &str, bytes: &Bytes) -> Receipt {
+pub(crate) async fn save_patiently(rig: &Rig, key: &str, bytes: &Bytes) -> Receipt {
     let s3 = rig.s3();
     let is_saved = async || {
         s3.ensure_bucket(BUCKET).await.is_ok() && s3.put(BUCKET, key, bytes.clone()).await.is_ok()
@@ -173,18 +177,29 @@ async fn save_patiently(rig: &Rig, key: &str, bytes: &Bytes) -> Receipt {
     s3.receipt(BUCKET, key).await.unwrap()
 }
 
-/// Restarts a node so that its `data_dir` is read-only while the file that this returns exists.
-async fn with_read_only_switch(rig: &Rig, node: &mut Process) -> PathBuf {
-    let [source, library, flag] = ["read_only.c", "read_only.so", "flag"].map(|it| rig.path(it));
-    fs::write(&source, include_str!("read_only.c")).unwrap();
+/// Restarts a node with this C code preloaded, and these variables set.
+pub(crate) async fn preload(
+    rig: &Rig,
+    node: &mut Process,
+    code: &str,
+    variables: [(&str, &Path); 2],
+) {
+    let [source, library] = ["preload.c", "preload.so"].map(|it| rig.path(it));
+    fs::write(&source, code).unwrap();
     let mut compile = rig.command("cc");
     Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
-    let settings =
-        [("LD_PRELOAD", &library), ("READ_ONLY_FOLDER", &node.data_dir), ("READ_ONLY_FLAG", &flag)];
+    let settings = variables.into_iter().chain([("LD_PRELOAD", &*library)]);
     let settings = settings.map(|(name, path)| format!("{name}={}", path.display()));
     node.argv.splice(..0, ["env".into()].into_iter().chain(settings));
     node.kill().await;
     node.restart().await;
+}
+
+/// Restarts a node so that its `data_dir` is read-only while the file that this returns exists.
+async fn with_read_only_switch(rig: &Rig, node: &mut Process) -> PathBuf {
+    let (folder, flag) = (node.data_dir.clone(), rig.path("flag"));
+    let variables = [("READ_ONLY_FOLDER", &*folder), ("READ_ONLY_FLAG", &flag)];
+    preload(rig, node, include_str!("read_only.c"), variables).await;
     flag
 }
 

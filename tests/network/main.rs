@@ -23,6 +23,7 @@ mod divergence;
 mod emergency;
 mod encryption;
 mod endings;
+mod failing_disks;
 mod folders;
 mod freshness;
 mod from_receipts;

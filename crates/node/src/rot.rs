@@ -73,3 +73,10 @@ pub(crate) fn unless_read_only(outcome: io::Result<()>) -> io::Result<()> {
         _ => Err(error),
     })
 }
+
+/// Passes over a failed write or sync at the start, since the disk may have the last copy of something.
+pub(crate) fn read_on_despite(outcome: io::Result<()>) {
+    if let Err(error) = unless_read_only(outcome) {
+        tracing::error!(%error, "a disk cannot be synced, and is read all the same");
+    }
+}

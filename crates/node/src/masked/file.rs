@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(super) use crate::rot::ensure_folder;
-use crate::rot::{correct_one_bit, unless_read_only};
+use crate::rot::{correct_one_bit, read_on_despite};
 
 const LENGTH_BYTES: usize = 4;
 /// More than the page roots of the largest segment take.
@@ -103,7 +103,7 @@ pub(super) fn sync(path: &Path) -> io::Result<()> {
 /// What is in a folder, which is made if it is missing.
 pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
     // The last process may have died before it synced a name.
-    unless_read_only(ensure_folder(folder).and_then(|()| sync(folder)))?;
+    read_on_despite(ensure_folder(folder).and_then(|()| sync(folder)));
     if !folder.try_exists()? {
         return Ok(Vec::new());
     }

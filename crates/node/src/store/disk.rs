@@ -94,11 +94,12 @@ impl Disk {
             let slots = first..first.saturating_add(RECORDS_PER_READ).min(end);
             let main = self.files.read_records(Table::Main, slots.clone());
             let mirror = self.files.read_records(Table::Mirror, slots.clone());
+            // A bad block costs only its own slots. A disk that gives nothing is tried again later.
+            if main.iter().chain(&mirror).all(Result::is_err) {
+                return main.into_iter().try_for_each(|record| record.map(drop));
+            }
             for (slot, main, mirror) in itertools::izip!(slots, main, mirror) {
-                let copies = match (main, mirror) {
-                    (Err(error), Err(_)) => return Err(error),
-                    (main, mirror) => [main.ok(), mirror.ok()],
-                };
+                let copies = [main.ok(), mirror.ok()];
                 let right = match self.settle(slot, copies) {
                     Entry::Filled(record) => {
                         found(slot, record);

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::record::RECORD_BYTES;
-use crate::rot::unless_read_only;
+use crate::rot::read_on_despite;
 
 const TABLE_FILE: &str = "table-1";
 const MIRROR_FILE: &str = "table-mirror-1";
@@ -38,7 +38,7 @@ pub(super) struct Files {
     table: File,
     /// Held while a file may exist whose name is not yet durable.
     naming: Mutex<()>,
-    /// False while the file system has been read-only ever since the files were opened.
+    /// False while no sync has succeeded since the files were opened.
     is_synced: AtomicBool,
 }
 
@@ -46,11 +46,11 @@ impl Files {
     pub(super) fn open(folder: DataDir, slot_bytes: usize) -> io::Result<Self> {
         let path = folder.path().join(TABLE_FILE);
         // A disk that cannot be written may still hold the last copy of something.
-        unless_read_only(File::options().append(true).create(true).open(&path).map(drop))?;
-        let table = File::open(path)?;
+        let created = File::options().append(true).create(true).open(&path);
+        let table = File::open(path).map_err(|error| created.err().unwrap_or(error))?;
         let files =
             Self { folder, slot_bytes, table, naming: Mutex::default(), is_synced: false.into() };
-        unless_read_only(files.sync_once())?;
+        read_on_despite(files.sync_once());
         Ok(files)
     }
 
@@ -72,10 +72,12 @@ impl Files {
         self.is_synced.load(Ordering::Relaxed)
     }
 
-    /// Whether the file system refuses writes. One that has met an error may not say so in its flags.
+    /// Whether the file system refuses writes, or has yet to sync what was found on it. One that has
+    /// met an error may not say so in its flags.
     pub(super) fn is_read_only(&self) -> bool {
         let opened = self.table_to_write(Table::Main).and_then(|_| self.sync_once());
-        opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
+        opened
+            .is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem || !self.is_synced())
     }
 
     /// Fails if the folder has vanished, or has been emptied or swapped for another.
