@@ -291,3 +291,21 @@ async fn a_running_node_s_dead_disk_is_repaired_elsewhere() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_last_holder_serves_the_tail_on_its_old_first_disk_once_that_is_attached() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(1000));
+    let receipt = rig.save("masked", &bytes).await;
+    for node in rig.nodes() {
+        node.kill().await;
+    }
+    let (old, batches) = (rig.path("old disk"), batch_files(&node));
+    fs::rename(&node.data_dir, &old).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    let extra_disks = vec![DiskConfig { path: old.clone(), capacity_bytes: 0 }];
+    node.write_config(&node::Config { extra_disks, ..node.config() });
+    node.restart().await;
+    let is_read = async || rig.read_by_receipt(&receipt).await.is_ok_and(|read| read == bytes);
+    wait_for("a read", is_read).await;
+    assert!(batches.iter().all(|it| old.join(it.strip_prefix(&node.data_dir).unwrap()).exists()));
+}

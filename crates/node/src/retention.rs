@@ -159,6 +159,16 @@ impl Retention {
         Ok(())
     }
 
+    /// Adds the terms that are noted in a folder that once was `data_dir`. It blocks.
+    pub(crate) fn copy_in(&self, old_data_dir: &Path) {
+        let files =
+            FILE_NAMES.iter().filter_map(|name| std::fs::read(old_data_dir.join(name)).ok());
+        for (_, mut found) in files.filter_map(decode_correcting) {
+            found.values_mut().for_each(|note| note.trashed = None);
+            merge(&mut lock(&self.notes), found);
+        }
+    }
+
     /// How long released segments that were never seen to be saved are kept.
     pub(crate) fn trash_period(&self) -> Duration {
         self.trash_period

@@ -182,6 +182,32 @@ impl BatchStore {
         Ok(())
     }
 
+    /// Copies in a batch from another disk, with its marker and its certificate, unless it is sound
+    /// here. That disk may be unplugged again, and keeps what it has.
+    pub(super) fn copy_in(&self, old: &Path, old_certificates: &Path) -> io::Result<()> {
+        let Some((Header { replica, placed, pad, .. }, _)) = read_header(old)? else {
+            return Ok(());
+        };
+        if self.verify(&BatchKey { replica: replica.id, placed, pad }).is_ok() {
+            return Ok(());
+        }
+        let bytes = std::fs::read(old)?;
+        let is_saved = old.with_extension(SAVED_EXTENSION).try_exists()?;
+        let certificate = std::fs::read(old_certificates.join(old.file_name().unwrap_or_default()));
+        // Named by its contents, so that a damaged one is not copied anew at each start.
+        let path = self.folder.join(format!("{NAME_PREFIX}{:.16}", blake3::hash(&bytes).to_hex()));
+        let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
+        if path.try_exists()? {
+            return Ok(());
+        }
+        daemon::write_atomically(&path, &bytes)?;
+        if is_saved {
+            daemon::write_atomically(&path.with_extension(SAVED_EXTENSION), &[])?;
+        }
+        self.load(&path)?;
+        certificate.map_or(Ok(()), |it| std::fs::write(self.certificate_path(&path), it))
+    }
+
     /// The quarantined files that have so many pages, each with those pages.
     pub(super) fn quarantined(&self, pages: u32) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
         self.quarantine.files(NAME_PREFIX).into_iter().flatten().filter_map(move |path| {

@@ -69,6 +69,18 @@ impl MaskedStore {
         self.batches.scan()
     }
 
+    /// Copies to the first disk the batches in a folder that once was `data_dir`. Their pads are
+    /// sealed again if they are missing. One that fails stops no other.
+    pub(crate) fn copy_in(&self, old_data_dir: &Path) -> io::Result<()> {
+        let folder = old_data_dir.join(BATCHES_FOLDER);
+        if !folder.try_exists()? {
+            return Ok(());
+        }
+        let certificates = old_data_dir.join(CERTIFICATES_FOLDER);
+        let copies = folder.read_dir()?.map(|it| self.batches.copy_in(&it?.path(), &certificates));
+        Vec::from_iter(copies).into_iter().collect()
+    }
+
     /// Looks for a saved batch among the files that have lost their headers, and takes it back.
     pub(crate) fn salvage(&self, replica: Replica, key: BatchKey) -> Result<(), StoreError> {
         for (path, mut bytes) in self.batches.quarantined(key.placed.batch.pages) {

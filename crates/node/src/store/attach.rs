@@ -1,7 +1,7 @@
 //! Disks that come and go.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, Weak};
 
 use client::Network;
@@ -78,6 +78,13 @@ impl Store {
     /// How many of the configured disks are not attached.
     pub fn absent_disks(&self) -> usize {
         self.disk_count() - self.attached().len()
+    }
+
+    /// The folders of the attached disks, apart from the first.
+    pub(crate) fn extra_folders(&self) -> Vec<PathBuf> {
+        let state = self.state();
+        let attached = state.bays.iter().skip(1).filter(|bay| bay.disk.is_some());
+        attached.map(|bay| bay.config.path.clone()).collect()
     }
 
     /// Lets go of disks that have vanished or been emptied, and takes up those that are there

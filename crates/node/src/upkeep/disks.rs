@@ -1,5 +1,6 @@
 //! Watching the disks, and telling the ledger how much they can hold.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -45,6 +46,33 @@ impl Node {
     fn scan_first_disk(&self) -> bool {
         let warn = |error: &_| tracing::warn!(%error, "cannot read the pads and masked batches");
         self.store.has_first_disk() && self.masked.scan().inspect_err(warn).is_ok()
+    }
+
+    /// Any other disk may once have been the first, and have the last copy of a tail.
+    pub(super) async fn copy_in_old_tails(self: Arc<Self>) {
+        let mut copied = HashSet::new();
+        loop {
+            let mut folders = self.store.extra_folders();
+            folders.retain(|_| self.store.has_first_disk());
+            copied.retain(|folder| folders.contains(folder));
+            folders.retain(|folder| !copied.contains(folder));
+            let mut pause = self.profile().slot();
+            for folder in folders {
+                let node = self.clone();
+                let copy = move || {
+                    node.retention.copy_in(&folder);
+                    node.masked.copy_in(&folder).map(|()| folder)
+                };
+                match blocking(copy).await {
+                    Ok(folder) => _ = copied.insert(folder),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot copy all of an old disk's masked batches yet");
+                        pause = self.profile().window();
+                    }
+                }
+            }
+            sleep(pause).await;
+        }
     }
 
     /// Waits until the ledger's offer is no longer true, and corrects it.
