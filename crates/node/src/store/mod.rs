@@ -167,11 +167,6 @@ impl Store {
         self.state().index.get(replica, index).map(|(record, _)| (record.replica, record.segment))
     }
 
-    /// Whether a segment is held on a disk that is in its place at this moment.
-    pub fn is_within_reach(&self, replica: ReplicaId, index: u32) -> bool {
-        self.copies(replica, index).iter().any(|held| held.disk.check_attached().is_ok())
-    }
-
     /// Whether a segment is held and would outlast a power cut. One that was found on a read-only
     /// disk at the start may have its record in the page cache alone.
     pub fn is_durable(&self, replica: ReplicaId, index: u32) -> bool {

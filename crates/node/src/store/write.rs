@@ -168,6 +168,14 @@ impl Store {
         Ok(held.disk.refresh_record(held.spot.slot, &held.record)?)
     }
 
+    /// Whether a segment passes its scrub, or does after all the mending that takes no peer.
+    pub(crate) fn is_sound(&self, replica: ReplicaId, index: u32) -> bool {
+        match self.scrub(replica, index) {
+            Err(StoreError::Rotten) => self.rebuild_paths(replica, index).is_ok(),
+            scrubbed => scrubbed.is_ok(),
+        }
+    }
+
     /// Mends a segment whose sealed bytes are sound, and whose stored Merkle paths are not.
     pub fn rebuild_paths(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
         let (replica, segment) = self.segment(replica, index).ok_or(StoreError::NotHeld)?;

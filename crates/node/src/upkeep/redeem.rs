@@ -11,8 +11,8 @@ use super::Setback;
 use crate::Node;
 
 impl Node {
-    /// Offers verifiers every such copy that is here, and waits for the next pass. One that may be on
-    /// an absent disk is left for later, since it would hold up the others.
+    /// Offers verifiers every such copy that is here, and waits for the next pass. One that is damaged,
+    /// or on an absent disk, is left for later, since it would hold up the others.
     pub(super) async fn redeem_copies(self: Arc<Self>) -> Result<(), Setback> {
         let mut from = ReplicaId::FIRST;
         loop {
@@ -39,10 +39,10 @@ impl Node {
         Ok(())
     }
 
-    /// Whether verifiers would find each of its segments now, in the form that they will ask for. It blocks.
+    /// Whether verifiers would find each of its segments sound, in the form that they will ask for. It blocks.
     fn can_show(&self, Redeemable { replica, segments, sealed_segments }: Redeemable) -> bool {
         (0..segments).all(|index| {
-            self.store.is_within_reach(replica, index)
+            self.store.is_sound(replica, index)
                 || (index >= sealed_segments && self.masked.is_readable(replica, index))
         })
     }

@@ -13,7 +13,7 @@ use protocol::{RepairTerms, ReplicaId, SectorId, SegmentSet};
 use super::Setback;
 use crate::Node;
 use crate::seal_queue::Order;
-use crate::store::{Replica, Sealed, Segment, StoreError};
+use crate::store::{Replica, Sealed, Segment};
 
 /// Enough to keep both survivors busy.
 const PULLS_AT_ONCE: usize = 4;
@@ -52,10 +52,7 @@ impl Node {
     pub(super) async fn unsound(&self, replica: ReplicaId, mut segments: Vec<u32>) -> Vec<u32> {
         let (_alone, store) = (self.scrubbing.lock().await, self.store.clone());
         blocking(move || {
-            segments.retain(|&index| match store.scrub(replica, index) {
-                Err(StoreError::Rotten) => store.rebuild_paths(replica, index).is_err(),
-                scrubbed => scrubbed.is_err(),
-            });
+            segments.retain(|&index| !store.is_sound(replica, index));
             segments
         })
         .await
