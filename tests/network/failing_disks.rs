@@ -59,3 +59,20 @@ async fn a_record_that_cannot_be_read_in_either_table_hides_no_other() {
     let node = expose(&rig, &node, &node.data_dir).await;
     wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
 }
+
+#[tokio::test]
+async fn a_segment_on_a_bad_block_is_healed_into_another_slot() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(200_000));
+    let receipt = rig.save("file", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    let shelf_bytes = || node.data_dir.join("shelf-0").metadata().unwrap().len();
+    let end = shelf_bytes();
+    harm(&rig, &format!("bad /shelf- {} {end}", end - 4096));
+    let node = expose(&rig, &node, &node.data_dir).await;
+    wait_for("another slot", async || shelf_bytes() > end).await;
+    wait_for("three replicas", async || rig.status().await.under_replicated == 0).await;
+    for other in &rig.nodes()[1..] {
+        other.kill().await;
+    }
+    wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
+}

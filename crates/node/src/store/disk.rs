@@ -254,6 +254,11 @@ impl Disk {
         Ok(())
     }
 
+    /// Whether a write of this slot has failed.
+    pub(super) fn has_failed_at(&self, slot: u32) -> bool {
+        lock(&self.slots).has_failed(slot)
+    }
+
     /// Writes a segment over its own damaged self. A crash leaves every sound byte as it was.
     pub(super) fn mend(&self, filling: Filling) -> io::Result<()> {
         self.write(&[filling])
@@ -265,6 +270,7 @@ impl Disk {
         let records: Vec<_> =
             fillings.iter().map(|one| (one.slot, one.record.encode(one.slot))).collect();
         (self.precedence.store_last(size_bytes, || self.files.write(data)))
+            .inspect_err(|_| lock(&self.slots).note_failure(fillings.iter().map(|it| it.slot)))
             .and_then(|()| self.files.write_records(Table::Main, &records))
             .and_then(|()| self.files.write_records(Table::Mirror, &records))
             .inspect_err(|_| *lock(&self.resting_until) = Some(Instant::now() + REST))

@@ -2,17 +2,22 @@
 
 use std::collections::BTreeSet;
 
-/// The lowest free slot is always taken first, so the files stay as short as they can.
+/// Beyond this many, it is the disk that fails and not its slots.
+const MOST_FAILED: usize = 1024;
+
+/// The lowest free slot is taken first, so the files stay as short as they can.
 #[derive(Debug)]
 pub(super) struct Slots {
     holes: BTreeSet<u32>,
     end: u32,
+    /// Those in which a write has failed. They may lie on a bad block, and are not taken again.
+    failed: BTreeSet<u32>,
 }
 
 impl Slots {
     /// The first `end` slots, all in use.
     pub(super) fn new(end: u32) -> Self {
-        Self { holes: BTreeSet::new(), end }
+        Self { holes: BTreeSet::new(), end, failed: BTreeSet::new() }
     }
 
     /// The slot after the last that is in use.
@@ -25,10 +30,24 @@ impl Slots {
     }
 
     pub(super) fn take(&mut self) -> Option<u32> {
-        self.holes.pop_first().or_else(|| {
+        loop {
+            if let Some(&slot) = self.holes.difference(&self.failed).next() {
+                return self.holes.take(&slot);
+            }
             self.end = self.end.checked_add(1)?;
-            Some(self.end - 1)
-        })
+            self.holes.insert(self.end - 1);
+        }
+    }
+
+    pub(super) fn note_failure(&mut self, slots: impl Iterator<Item = u32>) {
+        if self.failed.len() >= MOST_FAILED {
+            self.failed.clear();
+        }
+        self.failed.extend(slots);
+    }
+
+    pub(super) fn has_failed(&self, slot: u32) -> bool {
+        self.failed.contains(&slot)
     }
 
     pub(super) fn give_back(&mut self, slots: &[u32]) {

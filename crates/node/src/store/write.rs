@@ -83,7 +83,7 @@ impl Store {
         if (record.replica, record.segment) != (*replica, sealed.segment) {
             return Err(StoreError::Taken);
         }
-        if disk.is_resting() {
+        if disk.is_resting() || (disk.has_failed_at(slot) && self.space().free_segments > 0) {
             return Ok(false);
         }
         disk.mend(Filling { slot, record, stored: &sealed.stored })?;
