@@ -6,9 +6,10 @@ use std::path::Path;
 use bytes::Bytes;
 use node::store::RECORD_BYTES;
 use protocol::Receipt;
-use rig::{Process, Rig, random_bytes, wait_for};
+use rig::{Process, Rig, Setup, random_bytes, wait_for};
 
-use crate::disks::{preload, three_nodes};
+use crate::disks::{add_disks, preload, save_patiently, three_nodes};
+use crate::endings::close_sectors;
 
 /// Restarts a node so that [`harm`] reaches this folder.
 async fn expose(rig: &Rig, node: &Process, folder: &Path) -> Process {
@@ -24,7 +25,7 @@ fn harm(rig: &Rig, fault: &str) {
 
 /// Saves and seals a file, and kills all nodes but the first.
 async fn leave_with_one_holder(rig: &Rig, bytes: &Bytes) -> Receipt {
-    let receipt = rig.save("last", bytes).await;
+    let receipt = save_patiently(rig, "last", bytes).await;
     rig.wait_until_tails_are_deleted().await;
     for other in &rig.nodes()[1..] {
         other.kill().await;
@@ -75,4 +76,36 @@ async fn a_segment_on_a_bad_block_is_healed_into_another_slot() {
         other.kill().await;
     }
     wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
+}
+
+#[tokio::test]
+async fn uploads_avoid_a_node_that_cannot_sync_although_it_is_alone_in_its_region() {
+    let rig = Setup { nodes: 4, regions: 3, ..Setup::default() }.start().await;
+    let node = &rig.nodes()[2];
+    let [_sound] = add_disks(&rig, node, 1 << 30).await;
+    let node = expose(&rig, node, &node.data_dir).await;
+    let is_a_holder = async || {
+        let receipt = save_patiently(&rig, "file", &random_bytes(1000)).await;
+        rig.holders(&receipt).iter().any(|it| it.id == node.id)
+    };
+    wait_for("an upload to that node", is_a_holder).await;
+    harm(&rig, "sync");
+    assert!(!is_a_holder().await);
+
+    std::fs::remove_file(rig.path("fault")).unwrap();
+    wait_for("its room", async || rig.node_status(&node).await.capacity_segments > 1000).await;
+}
+
+#[tokio::test]
+async fn a_hung_disk_stops_no_read_of_the_node_s_other_disk() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(200_000));
+    let on_first = rig.save("first", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    close_sectors(&rig).await;
+    let [second] = add_disks(&rig, &node, 100 << 20).await;
+    expose(&rig, &node, &second).await;
+    let on_second = leave_with_one_holder(&rig, &random_bytes(1_000_000)).await;
+    harm(&rig, "hang");
+    assert!(rig.read_by_receipt(&on_second).await.is_err());
+    assert!(rig.read_by_receipt(&on_first).await.unwrap() == bytes);
 }

@@ -2,14 +2,15 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use daemon::{DataDir, lock};
 use proof::Layout;
 
 use super::files::{Files, Table};
+use super::gate::Gate;
 use super::precedence::Precedence;
 use super::record::{Entry, RECORD_BYTES, Record};
 use super::slots::Slots;
@@ -60,9 +61,10 @@ pub(super) struct Disk {
     /// Slots that hold data and have no legible record, each with the hash of its first block.
     quarantined: Mutex<Vec<(u32, Option<blake3::Hash>)>>,
     resting_until: Mutex<Option<Instant>>,
-    /// Whether its file system was read-only when the disks were last checked.
+    /// Whether it could not be written when the disks were last checked.
     is_read_only: AtomicBool,
     precedence: Precedence,
+    gate: Gate,
 }
 
 impl Disk {
@@ -81,6 +83,7 @@ impl Disk {
             resting_until: Mutex::default(),
             is_read_only: false.into(),
             precedence: Precedence::default(),
+            gate: Gate::default(),
         })
     }
 
@@ -182,9 +185,11 @@ impl Disk {
         self.files.check_attached()
     }
 
-    /// Looks whether the file system is read-only, and returns that if it has changed.
+    /// Looks whether the disk refuses writes, and returns that if it has changed.
     pub(super) fn check_read_only(&self) -> Option<bool> {
-        let is_read_only = self.files.is_read_only();
+        let is_read_only = self.gate.is_hung()
+            || self.files.is_read_only()
+            || self.gate.still_fails(|| self.files.test_write());
         let was = self.is_read_only.swap(is_read_only, Ordering::Relaxed);
         (was != is_read_only).then_some(is_read_only)
     }
@@ -198,7 +203,9 @@ impl Disk {
     }
 
     pub(super) fn is_resting(&self) -> bool {
-        self.is_read_only() || lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
+        self.is_read_only()
+            || self.gate.is_hung()
+            || lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
     }
 
     pub(super) fn space(&self) -> Space {
@@ -227,8 +234,12 @@ impl Disk {
     }
 
     /// Runs a write of so many bytes to some other file, letting proofs go first.
-    pub(super) fn write_last<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
-        self.precedence.write_last(size_bytes, write)
+    pub(super) fn write_last<T>(
+        &self,
+        size_bytes: usize,
+        write: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.gate.write(|| self.precedence.write_last(size_bytes, write))
     }
 
     /// Sets aside up to `wanted` slots.
@@ -265,6 +276,11 @@ impl Disk {
     }
 
     fn write(&self, fillings: &[Filling]) -> io::Result<()> {
+        let written = self.gate.write(|| self.write_in_order(fillings));
+        written.inspect_err(|_| *lock(&self.resting_until) = Some(Instant::now() + REST))
+    }
+
+    fn write_in_order(&self, fillings: &[Filling]) -> io::Result<()> {
         let size_bytes = fillings.iter().map(|filling| filling.stored.len()).sum();
         let data = fillings.iter().map(|filling| (filling.slot, filling.stored));
         let records: Vec<_> =
@@ -273,7 +289,6 @@ impl Disk {
             .inspect_err(|_| lock(&self.slots).note_failure(fillings.iter().map(|it| it.slot)))
             .and_then(|()| self.files.write_records(Table::Main, &records))
             .and_then(|()| self.files.write_records(Table::Mirror, &records))
-            .inspect_err(|_| *lock(&self.resting_until) = Some(Instant::now() + REST))
     }
 
     /// Writes a slot's record again in each copy of the table that has lost it.
@@ -299,8 +314,8 @@ impl Disk {
             return Ok(());
         }
         let blanks: Vec<_> = slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])).collect();
-        (self.files.write_records(Table::Mirror, &blanks))
-            .and_then(|()| self.files.write_records(Table::Main, &blanks))
+        let blank = |table| self.gate.write(|| self.files.write_records(table, &blanks));
+        (blank(Table::Mirror).and_then(|()| blank(Table::Main)))
             .inspect_err(|_| lock(&self.stranded).extend(slots))?;
         // Blocks that the file system will not take back are still reused by the next segment.
         for &slot in slots {
@@ -320,10 +335,14 @@ impl Disk {
     }
 
     /// Reads a whole slot, letting proofs go first.
-    pub(super) fn read(&self, slot: u32) -> io::Result<Vec<u8>> {
+    pub(super) fn read(self: &Arc<Self>, slot: u32) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; self.layout.stored_bytes()];
         let size_bytes = bytes.len();
-        let read = |piece: Range<usize>| self.files.read(slot, piece.start, &mut bytes[piece]);
+        let read = |piece: Range<usize>| {
+            let (disk, mut lent) = (self.clone(), std::mem::take(&mut bytes));
+            let read = move || disk.files.read(slot, piece.start, &mut lent[piece]).map(|()| lent);
+            self.gate.read(read).map(|filled| bytes = filled)
+        };
         self.precedence.go_last(size_bytes, read).map(|()| bytes)
     }
 

@@ -20,6 +20,7 @@ use crate::rot::read_on_despite;
 
 const TABLE_FILE: &str = "table-1";
 const MIRROR_FILE: &str = "table-mirror-1";
+const TEST_FILE: &str = "write-test";
 /// Few enough files that their metadata stays in memory, each small enough for any file system.
 const SHELF_SLOTS: u32 = 1 << 16;
 
@@ -78,6 +79,15 @@ impl Files {
         let opened = self.table_to_write(Table::Main).and_then(|_| self.sync_once());
         opened
             .is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem || !self.is_synced())
+    }
+
+    /// Writes and syncs a block of a scratch file.
+    pub(super) fn test_write(&self) -> io::Result<()> {
+        self.check_attached()?;
+        let path = self.folder.path().join(TEST_FILE);
+        let file = File::create(&path)?;
+        let written = file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_all());
+        written.and(fs::remove_file(path))
     }
 
     /// Fails if the folder has vanished, or has been emptied or swapped for another.

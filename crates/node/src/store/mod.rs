@@ -19,6 +19,7 @@
 mod attach;
 mod disk;
 mod files;
+mod gate;
 mod index;
 pub(crate) mod mount;
 mod precedence;
@@ -128,7 +129,7 @@ impl Store {
         self.state().disk(0).is_some()
     }
 
-    /// Whether the first disk's file system is read-only, so that no batch can be masked.
+    /// Whether the first disk cannot be written, so that no batch can be masked.
     pub fn is_first_disk_read_only(&self) -> bool {
         self.state().disk(0).is_some_and(|disk| disk.is_read_only())
     }
@@ -154,7 +155,11 @@ impl Store {
     }
 
     /// Runs a write of so many bytes to some other file on the first disk, letting proofs go first.
-    pub(crate) fn write_beside<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
+    pub(crate) fn write_beside<T>(
+        &self,
+        size_bytes: usize,
+        write: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
         let disk = self.state().disk(0);
         match disk {
             Some(disk) => disk.write_last(size_bytes, write),

@@ -85,6 +85,10 @@ impl Node {
             // The ledger knows of neither trash nor duplicates, and must not plan to fill their room.
             let unknown = self.trash().segments + self.store.duplicate_segments();
             space.used_segments = space.used_segments.saturating_sub(unknown);
+            // New sectors go where there is room, and each of their batches needs the first disk.
+            if !self.store.has_first_disk() || self.store.is_first_disk_read_only() {
+                space.free_segments = 0;
+            }
             if let Some(offer) = correction(&known, &self.full_offer, space) {
                 tracing::info!(offer.address, offer.capacity_segments, "making a new offer");
                 return Ok(self.network.submit(Action::Offer(offer)).await.map(drop)?);
