@@ -1,7 +1,7 @@
 //! Disks that flip a bit, go back in time, fill up or vanish, on nodes that have several.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -308,4 +308,31 @@ async fn a_last_holder_serves_the_tail_on_its_old_first_disk_once_that_is_attach
     let is_read = async || rig.read_by_receipt(&receipt).await.is_ok_and(|read| read == bytes);
     wait_for("a read", is_read).await;
     assert!(batches.iter().all(|it| old.join(it.strip_prefix(&node.data_dir).unwrap()).exists()));
+}
+
+#[tokio::test]
+async fn a_node_whose_folder_is_the_mount_point_does_not_start_without_its_disk() {
+    let (rig, node) = three_nodes().await;
+    // A link to another file system stands in for a mount, which would need root.
+    let device = |path: &Path| path.metadata().unwrap().dev();
+    let others = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new);
+    let other = others.into_iter().find(|it| device(it) != device(&node.dir)).unwrap();
+    let disk = tempfile::tempdir_in(other).unwrap();
+    node.kill().await;
+    fs::rename(&node.data_dir, rig.path("old")).unwrap();
+    symlink(&disk, &node.data_dir).unwrap();
+    node.restart().await;
+    wait_for("the disk to be used", async || disk.path().join("table-1").exists()).await;
+    node.kill().await;
+    fs::remove_file(&node.data_dir).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+
+    let mut start = tokio::process::Command::new(rig::binary());
+    start.args(["node", "run", "--config", &node.file("config.toml")]).kill_on_drop(true);
+    let is_used = async || fs::read_dir(&node.data_dir).unwrap().count() > 0;
+    tokio::select! {
+        ran = Ran::of(&mut start) => ran.fails_with("no disk is mounted at"),
+        () = wait_for("a start", is_used) => {}
+    }
+    assert!(!is_used().await, "it started on the bare mount point");
 }

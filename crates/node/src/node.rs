@@ -22,6 +22,7 @@ use crate::read::Reads;
 use crate::reclaimer::Reclaimer;
 use crate::retention::{Retention, Trash};
 use crate::seal_queue::{SealQueue, restoring_segments};
+use crate::store::mount::Mounts;
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
@@ -78,8 +79,9 @@ impl Node {
         let profile = &genesis.profile;
         let layout = Layout::new(profile.segment_bytes())?;
         let stamp = Stamp::of(&network);
-        let disks = config.disks();
-        let store = Arc::new(blocking(move || Store::open(disks, layout, stamp)).await?);
+        let (disks, mounts) = (config.disks(), Some(Mounts::beside(&config.key_file)));
+        let store =
+            Arc::new(blocking(move || Store::open_mounted(disks, layout, stamp, mounts)).await?);
         let folder = config.data_dir.clone();
         let own_profile = profile.clone();
         let retention = Arc::new(blocking(move || Retention::open(&folder, &own_profile)).await);

@@ -9,7 +9,9 @@ use daemon::{DataDir, FileError, lock};
 use proof::Layout;
 
 use super::disk::Disk;
+use super::files::Files;
 use super::index::{Index, Spot};
+use super::mount::Mounts;
 use super::{State, Store};
 use crate::DiskConfig;
 
@@ -65,11 +67,21 @@ impl Store {
     /// Reads the tables. The first disk is made if need be, and must work. Any other is taken up
     /// whenever its folder is there.
     pub fn open(disks: Vec<DiskConfig>, layout: Layout, stamp: Stamp) -> Result<Self, OpenError> {
+        Self::open_mounted(disks, layout, stamp, None)
+    }
+
+    /// The same, but it takes no bare mount point for an empty disk.
+    pub(crate) fn open_mounted(
+        disks: Vec<DiskConfig>,
+        layout: Layout,
+        stamp: Stamp,
+        mounts: Option<Mounts>,
+    ) -> Result<Self, OpenError> {
         let first = disks.first().cloned();
         let bay = |config| Bay { config, disk: None, last: Weak::new() };
         let bays = disks.into_iter().take(u16::MAX.into()).map(bay).collect();
         let state = RwLock::new(State { bays, index: Index::default() });
-        let store = Self { layout, stamp, state, surgery: Mutex::default() };
+        let store = Self { layout, stamp, mounts, state, surgery: Mutex::default() };
         first.map_or(Ok(()), |first| store.attach(0, &first))?;
         store.check_disks();
         Ok(store)
@@ -123,7 +135,11 @@ impl Store {
     }
 
     fn attach(&self, number: u16, config: &DiskConfig) -> Result<(), OpenError> {
+        if let Some(mounts) = self.mounts.as_ref().filter(|_| !Files::are_in(&config.path)) {
+            mounts.check(&config.path)?;
+        }
         let folder = self.stamp.claim(&config.path)?;
+        self.mounts.iter().for_each(|mounts| mounts.note(&config.path));
         let table_error = |error| OpenError::Table(config.path.display().to_string(), error);
         let disk = Disk::open(folder, self.layout, config.segments(&self.layout));
         let disk = Arc::new(disk.map_err(table_error)?);

@@ -55,6 +55,11 @@ impl Files {
         Ok(files)
     }
 
+    /// Whether a node has ever used this folder.
+    pub(super) fn are_in(folder: &Path) -> bool {
+        [TABLE_FILE, MIRROR_FILE].iter().any(|name| folder.join(name).exists())
+    }
+
     /// The last process may have died between a write and its sync.
     fn sync_once(&self) -> io::Result<()> {
         if !self.is_synced() {

@@ -81,6 +81,7 @@ impl From<StoreError> for NodeError {
 pub struct Store {
     layout: Layout,
     stamp: Stamp,
+    mounts: Option<mount::Mounts>,
     /// Never held across I/O, because proofs need it.
     state: RwLock<State>,
     /// Held to change or free a slot that is in use, so that it is not reused meanwhile.

@@ -1,0 +1,14 @@
+# A node started empty on its bare mount point
+
+**Who found it.** The project's own record [admitted it](bug-hosts-paths-and-mounts.md), and an independent tester, a model, reproduced it.
+
+**How it showed.** A node's `data_dir` was the mount point itself. Started without its disk, it took the folder for a new disk, went unpaid, and refilled onto the file system underneath.
+
+**The cause.** Nothing outside the disk recorded that one had been mounted there.
+
+**The fix.** Whenever the node attaches a disk, it records beside its key where that folder's file system begins. It refuses a folder with no table while no file system begins there. That holds for `extra_disks` too, and while the node runs.
+A new disk in the same place is accepted. Recording the device's identity was rejected for that reason.
+
+**The test.** `a_node_whose_folder_is_the_mount_point_does_not_start_without_its_disk`.
+
+**The cost.** There is one new file, and the key's folder must be writable for it, as it is under the packaged unit. The record begins at the first start with the disk mounted.
