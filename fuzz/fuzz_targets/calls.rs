@@ -33,6 +33,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ListHeldRoots>,
     call::<FindReplicas>,
     call::<ListNodes>,
+    call::<ListStandby>,
     call::<FetchSealed>,
     call::<FetchOnBehalf>,
     call::<Submit>,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::{Answers, Ledger};
+use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
@@ -86,6 +87,7 @@ impl Verifiers {
             question::<Locate>,
             question::<SectorsOf>,
             question::<LossesOf>,
+            question::<DirectoryChanges>,
             question::<TailsOf>,
             question::<BatchesOf>,
             question::<DataRootsOf>,
