@@ -167,14 +167,11 @@ async fn bad_shares_and_an_invented_tip_change_nothing() {
 /// A new lane, and its first batch, which has a receipt.
 async fn lane_with_a_receipt(scene: &Scene) -> (LaneTerms, MaskBatch) {
     let payer = &scene.payer;
-    // Like a gateway, it takes another lane if a busy machine misses the first challenge's deadline.
-    wait_for_some("a receipt", async || {
-        let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
-        let first = payer.sign(&terms, None, 2);
-        payer.send(&terms, &first).await.unwrap();
-        payer.has_receipt(&first).await.then_some((terms, first))
-    })
-    .await
+    let terms = payer.open_lane(&scene.open().await, 0).await.unwrap();
+    let first = payer.sign(&terms, None, 2);
+    payer.send(&terms, &first).await.unwrap();
+    assert!(payer.has_receipt(&first).await, "a lane's first batch got no receipt");
+    (terms, first)
 }
 
 #[tokio::test]
