@@ -160,8 +160,14 @@ async fn unproved() -> (Rig, protocol::Receipt) {
     let rig = audited(Setup { profile, ..Setup::default() }).await;
     let first = rig.s3().receipt(BUCKET, "file").await.unwrap();
     cheat::turn(&rig.holders(&first), cheat::Kind::Latecomer).await;
+    // A file is also unproven while verifiers that stall excuse every late proof. Nobody has failed then.
+    let all_fail = |report: Value| {
+        let sectors = report["sectors"].as_object().into_iter().flat_map(|it| it.values());
+        let mut keepers = sectors.flat_map(|it| it["keepers"].as_array().unwrap());
+        report["files"][0]["condition"] == "unproven" && keepers.all(|it| it["passing"] == false)
+    };
     wait_for("all three to fail", async || {
-        !rig.cli(AUDIT).await.succeeded && report(&rig)["files"][0]["condition"] == "unproven"
+        !rig.cli(AUDIT).await.succeeded && all_fail(report(&rig))
     })
     .await;
     (rig, first)
