@@ -30,6 +30,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ListRoots>,
     call::<ListBatches>,
     call::<ListCertified>,
+    call::<ListHeaders>,
     call::<ListHeldRoots>,
     call::<FindReplicas>,
     call::<ListNodes>,

@@ -191,6 +191,36 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_withou
 }
 
 #[tokio::test]
+async fn a_backup_from_before_the_certificates_came_gives_back_its_files_without_any_catalogue() {
+    let scene = Scene::start().await;
+    let (rig, gateway) = (&scene.rig, &scene.rig.gateways()[0]);
+    // This is all that a node adds for a batch after it has signed for it.
+    for (folder, extension) in [("certificates-1", None), ("tails-1", Some("saved".as_ref()))] {
+        let files = fs::read_dir(rig.path("backup").join(folder)).unwrap().flatten();
+        let later = files.map(|it| it.path()).filter(|it| it.extension() == extension);
+        later.for_each(|it| fs::remove_file(it).unwrap());
+    }
+    gateway.kill().await;
+    let survivor = scene.strand().await;
+    gateway.empty_data_dir();
+    gateway.restart().await;
+    for receipt in &scene.early {
+        let label = &receipt.claim.entry.label;
+        let head =
+            ["head-object", "--key", &label.key, &format!("--version-id={}", label.version_id())];
+        wait_for("a version to be found", async || s3api_at(rig, 0, &head).await.succeeded).await;
+    }
+    survivor.kill().await;
+    scene.assert_every_version_is_readable().await;
+
+    let lost_sectors = vec![scene.early[0].claim.record.place.sector];
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    scene.assert_every_version_is_readable().await;
+}
+
+#[tokio::test]
 async fn a_stranded_file_is_neither_lost_nor_safe_until_its_gateway_returns_and_keeps_its_term() {
     let scene = Scene::start().await;
     let (rig, gateway) = (&scene.rig, &scene.rig.gateways()[0]);

@@ -25,7 +25,8 @@ mod survey;
 mod unreceipted;
 mod writer;
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use client::{Network, Reader};
 use daemon::Jobs;
@@ -64,6 +65,8 @@ struct Shared {
     bulk_budget: Budget,
     driver: Arc<Driver>,
     seal_waits: SealWaits,
+    /// Where this run has saved again the stranded batches that had no certificate.
+    copies_of_stranded: Mutex<HashMap<proof::DataRoot, survey::Certification>>,
     metrics: Arc<Metrics>,
 }
 
@@ -113,6 +116,7 @@ impl Archive {
         jobs.spawn("follow", network.clone().follow());
         Self(Arc::new(Shared {
             seal_waits: SealWaits::new(profile, reader.clone()),
+            copies_of_stranded: Mutex::default(),
             shared_budget: Budget::new(queue_bytes / 2),
             bulk_budget: Budget::new(queue_bytes / 2),
             network,

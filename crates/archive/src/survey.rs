@@ -1,6 +1,6 @@
 //! Learning where the gateway's batches are saved, since entries name them only by their hashes.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub(crate) struct Survey {
     /// Without this, no batch is saved again.
     pub(crate) open_sectors: Option<OpenSectors>,
     pub(crate) saved_again: Mutex<HashMap<DataRoot, Arc<OnceCell<Arc<BatchStatus>>>>>,
+    /// The stranded batches that only their headers show to be saved.
+    without_certificates: Mutex<HashSet<((SectorId, u32), Batch)>>,
     lost: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
@@ -119,6 +121,7 @@ impl Survey {
             floors,
             open_sectors: None,
             saved_again: Mutex::default(),
+            without_certificates: Mutex::default(),
             lost,
             looks: Mutex::default(),
             index: BatchIndex::default(),
@@ -292,7 +295,20 @@ impl Survey {
         segment: &Found,
         error: &RecoverError,
     ) -> Result<Vec<Batch>, RecoverError> {
-        if error.is_general() { Ok(Vec::new()) } else { self.certified_by_holders(segment).await }
+        if error.is_general() {
+            return Ok(Vec::new());
+        }
+        let certified = self.certified_by_holders(segment).await?;
+        let Some(root) = segment.sealed_root().filter(|_| self.open_sectors.is_some()) else {
+            return Ok(certified);
+        };
+        let at @ (sector, index) = segment.position();
+        let mut others =
+            self.archive.0.reader.first_batches(LaneId { sector, segment: index }, root).await?;
+        others.retain(|batch| !certified.contains(batch));
+        lock(&self.without_certificates).extend(others.iter().map(|&batch| (at, batch)));
+        self.index.add(others.iter().map(|&batch| (sector, index, batch)).collect()).await?;
+        Ok([certified, others].concat())
     }
 
     pub(crate) async fn certified_by_holders(
@@ -342,6 +358,9 @@ impl Survey {
         let placed = PlacedBatch { segment: segment.index, batch: *batch };
         if let Some(certification) = found.certificate_of_a_holder() {
             return Ok(certification);
+        }
+        if lock(&self.without_certificates).contains(&(segment.position(), *batch)) {
+            return self.certify_a_copy(found).boxed().await;
         }
         let prefix = match segment.sealed_prefix() {
             Some(prefix) => prefix.clone(),

@@ -48,6 +48,22 @@ impl Survey {
         }
     }
 
+    /// For a stranded batch with no certificate. Its segment stays unread and is tried again and again,
+    /// so the copy is remembered beyond this survey.
+    pub(crate) async fn certify_a_copy(
+        &self,
+        found: &FoundBatch,
+    ) -> Result<Certification, RecoverError> {
+        let (copies, hash) = (&self.archive.0.copies_of_stranded, found.batch.hash);
+        if let Some(copy) = daemon::lock(copies).get(&hash) {
+            return Ok(copy.clone());
+        }
+        let saved = timeout(ATTEMPT_TIMEOUT, self.save_again(found)).await;
+        let copy = saved.unwrap_or_else(|_| Err(self.why_uncertified(found)))?;
+        daemon::lock(copies).insert(hash, copy.clone());
+        Ok(copy)
+    }
+
     fn why_uncertified(&self, found: &FoundBatch) -> RecoverError {
         let (sector, _) = found.segment.position();
         // A batch is sent again only once all of it has been read.

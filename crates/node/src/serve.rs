@@ -11,7 +11,7 @@ use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, SealSoon,
+    FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, ListHeaders, SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::witness::RecallMark;
@@ -74,6 +74,9 @@ impl Node {
             .route::<ListCertified>(|node: Arc<Self>, caller, call| {
                 node.clone()
                     .timed("list_certified", node.tails.clone().list_certified(caller, call))
+            })
+            .route::<ListHeaders>(|node: Arc<Self>, caller, call| {
+                node.clone().timed("list_headers", node.tails.clone().list_headers(caller, call))
             })
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
                 node.discovery.find_replicas(&node.store, &node.masked, sector)

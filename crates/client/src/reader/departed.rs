@@ -45,6 +45,10 @@ impl Departed {
         let refreshed = Cache::new(profile.window() / LISTS_PER_WINDOW);
         Self { addresses: Mutex::default(), running: Mutex::default(), refreshed }
     }
+
+    pub(super) fn last_listed(&self) -> Vec<Peer> {
+        lock(&self.running).clone()
+    }
 }
 
 impl Reader {
@@ -60,7 +64,7 @@ impl Reader {
             *lock(running) = peers.into_iter().flatten().collect();
         };
         refreshed.get((), refresh).await;
-        lock(running).clone()
+        self.0.departed.last_listed()
     }
 
     async fn peer_if_running(&self, key: PublicKey) -> Option<Peer> {
@@ -92,7 +96,7 @@ impl Reader {
         // A task of its own, so that a slow list is ready for the next read.
         _ = timeout(LIST_PATIENCE, tokio::spawn(async move { reader.departed_nodes().await }))
             .await;
-        let nodes = lock(&self.0.departed.running).clone();
+        let nodes = self.0.departed.last_listed();
         let found = stream::iter(nodes).map(|node| self.copies_at(node, errand.sector));
         let found = found.buffer_unordered(CONCURRENT_CALLS);
         let holders = pin!(found.flat_map(|copies| stream::iter(copies.unwrap_or_default())));

@@ -3,7 +3,8 @@
 //! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
-//! Its certificate is a file of the same name in another folder, and is never synced.
+//! Its certificate is a file of the same name in another folder, and is never synced. Nor is the
+//! owner's signed header, which lies beside that with the extension `header`.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
@@ -22,7 +23,8 @@ use itertools::Itertools;
 use proof::{
     Batch, CHUNK_BYTES, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot,
 };
-use protocol::{Certified, PadId, PlacedBatch, ReplicaId, Saved, SectorId};
+use protocol::{BatchHeader, Certified, PadId, PlacedBatch, ReplicaId, Saved, SectorId, Signed};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::file;
@@ -33,6 +35,7 @@ use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
+const HEADER_EXTENSION: &str = "header";
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
 
@@ -142,7 +145,9 @@ impl BatchStore {
         markers.iter().filter(is_orphan).for_each(|marker| file::remove(marker));
         let kept: HashSet<_> = paths.iter().map(|path| self.certificate_path(path)).collect();
         let certificates = file::list(&self.certificates)?.into_iter();
-        certificates.filter(|path| !kept.contains(path)).for_each(|path| file::remove(&path));
+        certificates
+            .filter(|path| !kept.contains(&path.with_extension("")))
+            .for_each(|path| file::remove(&path));
         Ok(())
     }
 
@@ -193,7 +198,11 @@ impl BatchStore {
         }
         let bytes = std::fs::read(old)?;
         let is_saved = old.with_extension(SAVED_EXTENSION).try_exists()?;
-        let certificate = std::fs::read(old_certificates.join(old.file_name().unwrap_or_default()));
+        let certificate = old_certificates.join(old.file_name().unwrap_or_default());
+        let read = |extension| {
+            Some((extension, std::fs::read(certificate.with_extension(extension)).ok()?))
+        };
+        let beside = ["", HEADER_EXTENSION].map(read);
         // Named by its contents, so that a damaged one is not copied anew at each start.
         let path = self.folder.join(format!("{NAME_PREFIX}{:.16}", blake3::hash(&bytes).to_hex()));
         let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
@@ -205,7 +214,9 @@ impl BatchStore {
             daemon::write_atomically(&path.with_extension(SAVED_EXTENSION), &[])?;
         }
         self.load(&path)?;
-        certificate.map_or(Ok(()), |it| std::fs::write(self.certificate_path(&path), it))
+        beside.into_iter().flatten().try_for_each(|(extension, bytes)| {
+            std::fs::write(self.certificate_path(&path).with_extension(extension), bytes)
+        })
     }
 
     /// The quarantined files that have so many pages, each with those pages.
@@ -332,15 +343,45 @@ impl BatchStore {
         key: &BatchKey,
         certificate: &Certified<Saved>,
     ) -> io::Result<()> {
-        let Some(held) = lock(&self.index).files.get(key).cloned() else { return Ok(()) };
-        file::ensure_folder(&self.certificates)?;
-        std::fs::write(self.certificate_path(&held.path), codec::encode(certificate))
+        self.keep_beside(key, "", certificate)
     }
 
     /// A batch's certificate, if it is legible. Whoever relies on it checks the signature.
     pub(crate) fn certificate(&self, key: &BatchKey) -> Option<Certified<Saved>> {
+        self.read_beside(key, "")
+    }
+
+    /// Keeps the owner's header like a certificate.
+    pub(crate) fn keep_signed_header(
+        &self,
+        key: &BatchKey,
+        header: &Signed<BatchHeader>,
+    ) -> io::Result<()> {
+        self.keep_beside(key, HEADER_EXTENSION, header)
+    }
+
+    pub(crate) fn signed_header(&self, key: &BatchKey) -> Option<Signed<BatchHeader>> {
+        self.read_beside(key, HEADER_EXTENSION)
+    }
+
+    fn keep_beside(
+        &self,
+        key: &BatchKey,
+        extension: &str,
+        proof: &impl Serialize,
+    ) -> io::Result<()> {
+        let Some(held) = lock(&self.index).files.get(key).cloned() else { return Ok(()) };
+        file::ensure_folder(&self.certificates)?;
+        std::fs::write(
+            self.certificate_path(&held.path).with_extension(extension),
+            codec::encode(proof),
+        )
+    }
+
+    fn read_beside<T: DeserializeOwned>(&self, key: &BatchKey, extension: &str) -> Option<T> {
         let held = lock(&self.index).files.get(key).cloned()?;
-        codec::decode(&std::fs::read(self.certificate_path(&held.path)).ok()?).ok()
+        let path = self.certificate_path(&held.path).with_extension(extension);
+        codec::decode(&std::fs::read(path).ok()?).ok()
     }
 
     fn certificate_path(&self, batch: &Path) -> PathBuf {
@@ -514,6 +555,7 @@ impl BatchStore {
         for held in files {
             remove_with_marker(&held.path);
             file::remove(&self.certificate_path(&held.path));
+            file::remove(&self.certificate_path(&held.path).with_extension(HEADER_EXTENSION));
         }
         keys
     }

@@ -1,8 +1,9 @@
 //! Keeping each masked batch's certificate until its segment is sealed.
 //!
 //! A segment's data root is over all its batches. So if this disk is one day put back from a backup
-//! that has only the first of them, and is the last copy, only their certificates show that they were
-//! saved. The owner then [lists](ListCertified) those, and saves their files again.
+//! that has only the first of them, and is the last copy, their certificates show that they were
+//! saved. The owner then [lists](ListCertified) those, and saves their files again. For a batch whose
+//! certificate had yet to come, it goes by its own [headers](ListHeaders).
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -12,12 +13,12 @@ use daemon::blocking;
 use futures::{StreamExt, stream};
 use net::Principal;
 use protocol::calls::node::NodeError;
-use protocol::calls::tails::ListCertified;
-use protocol::{Certified, PublicKey, ReplicaId, Saved};
+use protocol::calls::tails::{ListCertified, ListHeaders};
+use protocol::{BatchHeader, Certified, LaneId, PublicKey, ReplicaId, Saved, Signed};
 use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
-use crate::masked::BatchKey;
+use crate::masked::{BatchKey, BatchStore};
 
 const CONCURRENT_FETCHES: usize = 4;
 
@@ -64,6 +65,24 @@ impl TailKeeper {
         caller: PublicKey,
         ListCertified { sector, segment }: ListCertified,
     ) -> Result<Vec<Certified<Saved>>, NodeError> {
+        self.list_for_owner(caller, LaneId { sector, segment }, BatchStore::certificate).await
+    }
+
+    /// The same for the owner's signed headers.
+    pub(crate) async fn list_headers(
+        self: Arc<Self>,
+        caller: PublicKey,
+        ListHeaders(lane): ListHeaders,
+    ) -> Result<Vec<Signed<BatchHeader>>, NodeError> {
+        self.list_for_owner(caller, lane, BatchStore::signed_header).await
+    }
+
+    async fn list_for_owner<T: Send + 'static>(
+        &self,
+        caller: PublicKey,
+        LaneId { sector, segment }: LaneId,
+        read: fn(&BatchStore, &BatchKey) -> Option<T>,
+    ) -> Result<Vec<T>, NodeError> {
         let mut copies = self.masked.batches.segments_of(sector);
         copies.retain(|&(_, index)| index == segment);
         let &(first, _) = copies.first().ok_or(NodeError::NotFound)?;
@@ -74,7 +93,7 @@ impl TailKeeper {
         let read = move || {
             let batches = &masked.batches;
             let held = copies.iter().flat_map(|(copy, _)| batches.in_segment(copy.id, segment));
-            held.filter_map(|it| batches.certificate(&it.key)).collect()
+            held.filter_map(|it| read(batches, &it.key)).collect()
         };
         Ok(blocking(read).await)
     }

@@ -56,8 +56,15 @@ impl TailKeeper {
             if !keeper.admit(&in_lane, &call)? {
                 return Ok(None);
             }
-            let masked =
-                keeper.masked.mask(in_lane.replica(), key_of(&in_lane, &header), &call.bytes);
+            let key = key_of(&in_lane, &header);
+            let masked = keeper.masked.mask(in_lane.replica(), key, &call.bytes);
+            // A batch that fills its segment has the data root as its hash.
+            if header.batch.pages < keeper.store.layout().pages()
+                && let Err(error) = keeper.masked.batches.keep_signed_header(&key, &call.header)
+                && keeper.throttle.allows("header", key.replica)
+            {
+                tracing::warn!(replica = %key.replica, %error, "cannot keep a batch's header");
+            }
             masked.map(Some).map_err(NodeError::from).inspect_err(|&why| in_lane.end(why))
         };
         let Some(commitment) = blocking(mask_and_sync).await? else { return Ok(()) };

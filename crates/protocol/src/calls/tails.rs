@@ -8,8 +8,8 @@ use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
-    Certified, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, TailSegment,
-    TrafficClass, Within,
+    BatchHeader, Certified, LaneId, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved,
+    SectorId, Signed, TailSegment, TrafficClass, Within,
 };
 
 /// Asks how many pads a node has free for the caller, of the seal that it has most of. The answer
@@ -176,6 +176,15 @@ pub struct ListCertified {
 call!(ListCertified, "node/certified/1" => Result<Vec<Certified<Saved>>, NodeError>,
     CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = 8 << 20);
+
+/// Like [`ListCertified`], for the headers that the owner itself signed. A node has those before the
+/// receipt is made, and the certificates only afterwards.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListHeaders(pub LaneId);
+
+call!(ListHeaders, "node/headers/1" => Result<Vec<Signed<BatchHeader>>, NodeError>,
+    CLASS: TrafficClass = TrafficClass::Bulk,
+    MAX_REPLY_BYTES: usize = 2 << 20);
 
 /// What are the data roots of all of this sector's segments? `None` if it has none, or has ended.
 /// Holders [list](super::node::ListRoots) those that they have sealed, which spares the verifiers.

@@ -9,7 +9,7 @@ use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd, MaskBatch};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{
-    BatchList, FreePadsBySeal, ListBatches, ListCertified, SealSoon, Tails, TailsOf,
+    BatchList, FreePadsBySeal, ListBatches, ListCertified, ListHeaders, SealSoon, Tails, TailsOf,
 };
 use protocol::{
     Action, ChainHash, Committed, LaneId, PadId, PadState, PublicKey, ReplicaId, SealCommit,
@@ -88,6 +88,7 @@ impl Nodes {
             .or_else(|| request.serve(|_: ExpectLane| Ok(())))
             .or_else(|| request.serve(|_: SealSoon| Ok(())))
             .or_else(|| request.serve(|call| self.mask(ledger, lanes, &key, call)))
+            .or_else(|| request.serve(|_: ListHeaders| Ok(Vec::new())))
             .or_else(|| {
                 request.serve(|ListCertified { sector, segment }| {
                     Ok(lanes.certified(LaneId { sector, segment }))
