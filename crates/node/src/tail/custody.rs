@@ -7,13 +7,14 @@ use client::Span;
 use daemon::{blocking, lock};
 use futures::{StreamExt, stream};
 use proof::{Batch, CHUNK_BYTES};
+use protocol::calls::lanes::EndOfLane;
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
-use protocol::{Action, PlacedBatch, ReplicaId, Stage, TailSegment};
+use protocol::{Action, LaneId, PlacedBatch, ReplicaId, Stage, TailSegment};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::TailKeeper;
+use super::{TailKeeper, may_grow};
 use crate::error::Setback;
 use crate::masked::{BatchKey, PadKey};
 use crate::retention::now_s;
@@ -185,6 +186,12 @@ impl TailKeeper {
         let seat = sector.seats.iter().find(|seat| seat.replica == replica);
         if seat.is_some_and(|seat| !seat.unreadable.contains(segment)) {
             tracing::error!(%replica, segment, "reporting a damaged masked segment");
+            // The recheck that follows goes by the segment's root at that moment, so it must be final.
+            if may_grow(tail) {
+                let lane = LaneId { sector: replica.sector, segment };
+                _ = self.network.submit(Action::Freeze(lane)).await;
+                _ = self.ask(EndOfLane(lane)).await;
+            }
             let segments = [segment].into_iter().collect();
             // The replica may be faulty already, and then peers serve it even if this fails.
             if let Err(error) =

@@ -394,3 +394,19 @@ async fn a_masked_segment_is_served_whole_although_the_ledger_forgot_its_batches
     rig.restart(0).await;
     assert!(root.matches(&rig.read_segment(&rig.verifier).await.unwrap()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filling_segment_s_lane_is_closed_before_its_damage_is_reported() {
+    let (rig, [first, _]) = Rig::with_tail().await;
+    let tails = rig.nodes[0].config.data_dir.join("tails-1");
+    std::fs::rename(tails, rig.folder.path().join("lost")).unwrap();
+    assert!(!rig.proves_masked(&first).await);
+    let report = Action::ReportDamage { replica: replica(0), segments: SegmentSet::only(0) };
+    until(async || rig.has_sent(0, report.clone())).await;
+    let book = rig.book();
+    let mut earlier = book.actions.iter().take_while(|(_, action)| *action != report);
+    assert!(
+        earlier.any(|(_, it)| *it == Action::Freeze(owner::lane(0))),
+        "the lane was still open"
+    );
+}
