@@ -410,3 +410,18 @@ async fn a_filling_segment_s_lane_is_closed_before_its_damage_is_reported() {
         "the lane was still open"
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pad's rot cost an opening")]
+async fn a_sound_masked_batch_is_proved_although_its_pad_has_just_rotted() {
+    let (rig, [first, _]) = Rig::with_tail().await;
+    let pads = std::fs::read_dir(rig.nodes[0].config.data_dir.join("pads-1")).unwrap();
+    let name = format!("pad-{}-", first.pad);
+    let is_lent = |it: &std::fs::DirEntry| it.file_name().to_string_lossy().starts_with(&name);
+    let pad = pads.flatten().find(is_lent).unwrap().path();
+    // The scrubber may get there first once, but not every time.
+    for _ in 0..8 {
+        std::fs::write(&pad, []).unwrap();
+        assert!(rig.proves_masked(&first).await, "the pad's rot cost an opening");
+    }
+}
