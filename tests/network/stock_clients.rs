@@ -4,8 +4,10 @@
 use std::fs;
 use std::path::Path;
 
-use rig::{Ran, Rig, Setup, random_bytes};
+use rig::{Process, Ran, Rig, Setup, random_bytes};
 
+use crate::damage::three_nodes;
+use crate::gateway_faults::s3api;
 use crate::tls;
 
 const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
@@ -58,6 +60,26 @@ async fn s5cmd_copies_and_moves_names_with_spaces_and_pluses() {
 #[tokio::test]
 async fn mc_mirrors_shares_and_rewinds_a_folder() {
     try_out("mc").await;
+}
+
+/// The copy of an older file must read it, and so fails only after its early 200.
+#[tokio::test]
+async fn mc_keeps_the_source_of_a_move_whose_copy_fails_late() {
+    let mut setup = three_nodes();
+    setup.profile.open_windows = 2;
+    let rig = setup.start().await;
+    rig.save("old", &random_bytes(1000)).await;
+    rig.wait_for_windows(4).await;
+    rig.nodes().iter().for_each(Process::pause);
+
+    let key = rig.credentials();
+    let signer = format!("//{}:{}@", key.key(), key.secret());
+    let mut mc = rig.command("mc");
+    mc.env("MC_HOST_gateway", rig.s3_endpoint(0).replace("//", &signer));
+    mc.env("MC_CONFIG_DIR", rig.path("mc")).env("MC_UPDATE", "off");
+    let moved = Ran::of(mc.args(["mv", "gateway/lab/old", "gateway/lab/new"])).await;
+    assert!(!moved.succeeded, "{moved:?}");
+    assert_eq!(s3api(&rig, "list-objects-v2", &[]).await["Contents"][0]["Key"], "old");
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Keeping a client waiting, as S3 does: the status goes out early, then spaces, then a body that
-//! tells the outcome. Not every client looks for an error in a 200, so after one the connection is
-//! broken, which they all notice.
+//! tells the outcome. Not every client looks for an error in a 200, and some stop reading at the end
+//! of any document. So an error lacks its end tag, and then the connection is broken.
 //!
 //! Most writes take under a second. But a completion waits for the parts that the nodes have had no
 //! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
@@ -126,7 +126,8 @@ fn unless_contradicted(response: HttpResponse, named: Option<Serial>) -> HttpRes
 
 fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
     let xml = response.body().bytes().unwrap_or_default();
-    let document = xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml));
+    let document = xml.strip_prefix(DECLARATION).unwrap_or(&xml);
+    let document = xml.slice_ref(document.strip_suffix(b"</Error>").unwrap_or(document));
     let failure = (!response.status().is_success()).then_some(async {
         sleep(FLUSH_PAUSE).await;
         Err(io::Error::other("the call failed after its status was sent"))

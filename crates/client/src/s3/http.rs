@@ -38,7 +38,7 @@ pub(super) async fn text(response: Response) -> Result<String, S3Error> {
 
 /// Sends a slow request, which may fail after its 200. Success ends with `last_tag`.
 pub(super) async fn outcome(request: RequestBuilder, last_tag: &str) -> Result<(), S3Error> {
-    // The connection breaks after an error's document, which is then the better explanation.
+    // The connection breaks just before the end of an error, which is then the better explanation.
     let mut broken = None;
     let chunks = body(send(request, PATIENCE).await?).or_else(|error| {
         broken = Some(error);
@@ -47,7 +47,7 @@ pub(super) async fn outcome(request: RequestBuilder, last_tag: &str) -> Result<(
     let xml = collect(chunks, MAX_DOCUMENT_BYTES).await?;
     let xml = String::from_utf8_lossy(&xml);
     match broken {
-        Some(error) if !xml.contains("</Error>") => Err(error),
+        Some(error) if !xml.contains("</Message>") => Err(error),
         _ if xml.contains(last_tag) => Ok(()),
         _ => Err(S3Error::answered(StatusCode::OK, &xml)),
     }
