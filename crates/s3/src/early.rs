@@ -163,7 +163,7 @@ mod tests {
         let (status, prompt, is_whole) = refusal_after(SILENCE / 2, true).await;
         assert_eq!((status, is_whole), (StatusCode::SERVICE_UNAVAILABLE, true));
         assert_eq!(refusal_after(late, false).await, (status, prompt.clone(), true));
-        let spaced = prompt.replace("?><Error>", "?>   <Error>");
+        let spaced = prompt.replace("?><Error>", "?>   <Error>").replace("</Error>", "");
         assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
     }
 
