@@ -42,6 +42,13 @@ pub struct Config {
     pub access_log_bytes: Option<u64>,
     /// Where it serves S3.
     pub listen: SocketAddr,
+    /// The names by which clients reach it. A request to one of these is path-style, and a request
+    /// to a name under one is refused, since its host names its bucket.
+    // Empty by default, since a gateway learns each tenant's endpoints from its requests. Setting it
+    // leaves nothing to guess before a tenant's first listing, so do that if the names have a
+    // wildcard DNS record. See journal/bug-virtual-hosted-requests.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub host_names: Vec<String>,
     /// Where it serves Prometheus metrics, if anywhere.
     // Off by default, and no reason is recorded. Set it wherever Prometheus should watch this
     // process, as deploy/prometheus.yml does. The gain was not measured. No journal entry discusses

@@ -10,7 +10,7 @@ use catalogue::{Catalogue, RunId};
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
-use s3::{AccessLog, Server, tls};
+use s3::{AccessLog, Endpoints, Server, tls};
 use tenants::Roster;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -116,7 +116,8 @@ async fn serve(
         AccessLog::new(config.access_log_dir(), config.access_log_bytes, &mut registry);
     let access = (Arc::new(Roster::open(config.tenants_file.clone())?), access_log.clone());
     jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
-    let server = Server::new(tls, config.read_only, access.clone(), &mut registry);
+    let endpoints = Endpoints::new(&config.host_names, config.shared_dir().join("endpoints"));
+    let server = Server::new(tls, config.read_only, access.clone(), endpoints, &mut registry);
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));

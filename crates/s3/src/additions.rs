@@ -113,10 +113,6 @@ impl S3Route for Api {
     }
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {
-        // A receipt reads its file for good, and the older signature does not cover `?receipt`.
-        if parameter(&Sent::of(&request.extensions)?.uri, "Signature").is_some() {
-            Visit::of(&request.extensions)?.refuse();
-        }
         let path = path(&request.uri)?;
         self.authorize(&attempt(request, &path)?, Visit::of(&request.extensions)?).await.map(drop)
     }

@@ -178,6 +178,11 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
     })
 }
 
+/// The parameters that select an operation or steer it, or `None` if we do not have the operation.
+pub(crate) fn parameters_of(operation: &str) -> Option<impl Iterator<Item = &'static str>> {
+    grammar(operation).map(|(parameters, _)| parameters.split_whitespace())
+}
+
 /// Fails unless everything in the request is something that its operation honours.
 pub(crate) fn check(attempt: &Attempt<'_>) -> S3Result {
     let Attempt { operation, method, headers, .. } = *attempt;

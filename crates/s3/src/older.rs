@@ -5,15 +5,34 @@ use std::collections::BTreeMap;
 
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use hyper::Request;
+use hyper::{Request, Uri};
 use s3s::{S3Result, s3_error};
 use tenants::Tenants;
 
+use super::grammar;
 use super::headers::text;
-use super::request::{parameter, parameters};
+use super::request::{Attempt, parameter, parameters};
 
 /// The parameters that it covers, of those that we take on a file. It covers `response-*` too.
 const SIGNED: [&str; 6] = ["acl", "partNumber", "tagging", "uploadId", "uploads", "versionId"];
+/// It does not cover these, but they only choose a page of the answer.
+const PAGING: [&str; 2] = ["max-parts", "part-number-marker"];
+
+pub(crate) fn is_used(uri: &Uri) -> bool {
+    parameter(uri, "Signature").is_some()
+}
+
+/// Whether a request has this kind of signature, and an operation with a parameter that it does not
+/// cover. Whoever holds a URL for another operation could have added that parameter.
+pub(crate) fn is_stretched(attempt: &Attempt<'_>) -> bool {
+    let is_covered = |name| is_signed(name) || PAGING.contains(&name);
+    is_used(attempt.uri)
+        && !grammar::parameters_of(attempt.operation).is_some_and(|mut own| own.all(is_covered))
+}
+
+fn is_signed(name: &str) -> bool {
+    SIGNED.contains(&name) || name.starts_with("response-")
+}
 
 pub(crate) fn check_signature<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
     let value = |name| parameter(request.uri(), name).unwrap_or_default();
@@ -40,7 +59,6 @@ fn signed_text<B>(request: &Request<B>) -> String {
     signed.extend(amazon.iter().map(|(name, values)| format!("{name}:{}\n", values.join(","))));
 
     signed += uri.path();
-    let is_signed = |name: &str| SIGNED.contains(&name) || name.starts_with("response-");
     let query: BTreeMap<_, _> = parameters(uri).filter(|(name, _)| is_signed(name)).collect();
     for (index, (name, value)) in query.iter().enumerate() {
         let (joint, equals) =

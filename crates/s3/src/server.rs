@@ -42,7 +42,7 @@ use super::pace::{Pace, Paced};
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
 use super::visit::Visit;
-use super::{Api, errors, guard};
+use super::{Api, Endpoints, errors, guard};
 use crate::access_log::AccessLog;
 use crate::lab_page;
 
@@ -70,6 +70,7 @@ pub struct Server {
     signatures: Signatures,
     refusals: Refusals,
     access_log: Arc<AccessLog>,
+    endpoints: Arc<Endpoints>,
     tls: Option<TlsAcceptor>,
     is_read_only: bool,
     seats: Seats<IpAddr>,
@@ -84,6 +85,7 @@ impl Server {
         tls: Option<TlsAcceptor>,
         is_read_only: bool,
         (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
+        endpoints: Endpoints,
         registry: &mut Registry,
     ) -> Arc<Self> {
         // The rest are left for the spool, the catalogue and the nodes.
@@ -93,6 +95,7 @@ impl Server {
             signatures: Signatures::new(roster.clone()),
             refusals: Refusals::new(roster),
             access_log,
+            endpoints: Arc::new(endpoints),
             tls,
             is_read_only,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
@@ -109,7 +112,7 @@ impl Server {
 
     /// Answers requests from now on, instead of refusing them with a 503.
     pub fn open(&self, store: Arc<Store>) {
-        let api = Api::new(store, self.access_log.clone());
+        let api = Api::new(store, self.access_log.clone(), self.endpoints.clone());
         self.open.get_or_init(|| (api.clone(), super::service(api)));
     }
 

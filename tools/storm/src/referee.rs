@@ -142,6 +142,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         metrics_listen: None,
         queue_bytes: None,
         // Every read must reach a node.
+        host_names: Vec::new(),
         read_cache_bytes: Some(0),
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),

@@ -32,6 +32,10 @@ pub use self::list::Listed;
 use self::multipart::PARTS_AT_ONCE;
 pub use self::upload::{Reached, Upload};
 
+/// It tells a gateway that the request is path-style, whatever its host.
+pub const USER_AGENT: &str = "lanternvault";
+/// The most headers in a request or an answer. A file's 8 KiB of metadata can make 682.
+pub const MAX_HEADERS: usize = 1024;
 const REGION: &str = "us-east-1";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 const SIZES_PER_QUOTE: usize = 100_000;
@@ -56,7 +60,8 @@ impl S3 {
     pub fn new(endpoint: &str, credentials: Credentials) -> Result<Self, S3Error> {
         let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let endpoint = url.ok_or_else(|| S3Error::Endpoint(endpoint.into()))?;
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        let http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        let mut http = http.user_agent(USER_AGENT).http1_max_headers(MAX_HEADERS);
         // By default the kernel is told to give up after 30 s, which a gateway that pushes back outlasts.
         http = http.tcp_user_timeout(PATIENCE);
         if endpoint.scheme() == "http" {

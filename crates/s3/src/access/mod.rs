@@ -27,7 +27,7 @@ pub(super) use self::anonymous::AnonymousLimits;
 pub(super) use self::keys::KeyEdits;
 pub(super) use self::refusals::Refusals;
 use super::body::Progress;
-use super::{Api, acl, documents, grammar, headers, locks};
+use super::{Api, acl, documents, grammar, headers, locks, older};
 use crate::need::{Need, Reach};
 use crate::request::{Attempt, Sent, parameter};
 use crate::visit::{Caller, Visit};
@@ -63,9 +63,10 @@ impl Api {
             Some(key_id) => Box::pin(self.admit_key(key_id, attempt, visit)).await?,
             None => Box::pin(self.admit_anonymous(attempt, visit)).await?,
         };
-        if visit.is_refused.load(Ordering::Relaxed) {
+        if visit.is_refused.load(Ordering::Relaxed) || older::is_stretched(attempt) {
             return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
         }
+        Box::pin(self.check_host(attempt, &caller)).await?;
         if !attempt.method.is_safe() {
             self.log_start(visit).await;
         }

@@ -1,0 +1,72 @@
+"""Requests whose host may name their bucket. Every name leads to the gateway, as with a wildcard DNS record."""
+
+import socket
+from typing import Any
+from urllib.parse import urlsplit
+
+import boto3
+from botocore.config import Config
+from lab import ENDPOINT, KEY, Lab
+
+GATEWAY = urlsplit(ENDPOINT)
+resolve = socket.getaddrinfo
+socket.getaddrinfo = lambda _host, *rest, **more: resolve(GATEWAY.hostname, *rest, **more)
+
+
+def at(host: str, style: str) -> Any:
+    config = Config(s3={"addressing_style": style}, proxies={}, retries={"total_max_attempts": 1}, read_timeout=240)
+    url = f"http://{host}:{GATEWAY.port}"
+    return boto3.client("s3", endpoint_url=url, aws_access_key_id=KEY[0], aws_secret_access_key=KEY[1], config=config)
+
+
+class Hosts(Lab):
+    def assert_harmless(self, host: str, bucket: str) -> None:
+        """Uses a key in `bucket` that begins with the name of this test's own bucket."""
+        self.put("a", b"current")
+        virtual, name = at(host, "virtual"), {"Bucket": bucket, "Key": f"{self.bucket}/a"}
+        self.refused("InvalidRequest", virtual.put_object, **name, Body=b"old")
+        self.refused("InvalidRequest", virtual.delete_object, **name)
+        self.refused("InvalidRequest", virtual.get_object, **name)
+        self.refused("InvalidRequest", virtual.put_object, Bucket=bucket, Key="done.flag")
+        self.assertEqual(self.get("a"), b"current")
+
+    def assert_works(self, host: str) -> None:
+        at(host, "path").put_object(Bucket=self.bucket, Key="b", Body=host.encode())
+        self.assertEqual(self.get("b"), host.encode())
+
+
+class ByDefault(Hosts):
+    def test_a_host_that_names_a_bucket_is_refused(self) -> None:
+        for bucket in ["backups", "raw.data", "deleted"]:
+            self.s3.create_bucket(Bucket=bucket)
+        self.s3.delete_bucket(Bucket="deleted")
+        for bucket in ["backups", "raw.data", "deleted"]:
+            self.assert_harmless("gateway.lab.test", bucket)
+        self.assert_works("gateway.lab.test")
+
+    def test_a_misspelt_bucket_before_an_endpoint_is_refused(self) -> None:
+        at("listed.lab.test", "path").list_objects_v2(Bucket=self.bucket)
+        for host in ["listed.lab.test", "s3.lab.test", "localhost"]:
+            self.assert_harmless(host, "misspelt")
+            self.assert_works(host)
+
+    def test_a_bucket_can_be_named_after_the_endpoint(self) -> None:
+        at("archive.lab.test", "path").create_bucket(Bucket="archive")
+        self.assert_works("archive.lab.test")
+        self.assert_harmless("archive.lab.test", "archive")
+
+    def test_a_listing_shows_that_a_doubtful_host_is_an_endpoint(self) -> None:
+        at("eu.s3.lab.test", "path").list_objects(Bucket=self.bucket)
+        self.assert_works("eu.s3.lab.test")
+
+
+class AfterARestart(Hosts):
+    """The gateway now has `host_names`."""
+
+    def test_what_was_learned_is_kept(self) -> None:
+        self.assert_works("archive.lab.test")
+        self.assert_harmless("listed.lab.test", "misspelt")
+
+    def test_the_operator_s_names_need_no_listing(self) -> None:
+        self.assert_works("backups.campus.test")
+        self.assert_harmless("backups.campus.test", "misspelt")
