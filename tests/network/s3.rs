@@ -80,6 +80,33 @@ async fn the_values_that_s3_takes_mean_the_same_here() {
 }
 
 #[tokio::test]
+async fn a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not() {
+    let rig = Setup::default().start().await;
+    boto(&rig, "hosts.ByDefault").await;
+    let name = |it: &mut gateway::Config| it.host_names = vec!["backups.campus.test".into()];
+    rig.gateways()[0].reconfigure(name).await;
+    rig.wait_for_gateway().await;
+    boto(&rig, "hosts.AfterARestart").await;
+}
+
+#[tokio::test]
+async fn a_presigned_url_allows_only_the_operation_that_was_signed() {
+    boto(&Setup::default().start().await, "presigned").await;
+}
+
+#[tokio::test]
+async fn a_request_costs_little_before_its_signature_is_checked() {
+    let rig = Setup::default().start().await;
+    let pid = rig.gateways()[0].pid().unwrap().to_string();
+    Ran::of(python(&rig).env("GATEWAY", pid).args(["-m", "unittest", "strangers"])).await.ok();
+}
+
+#[tokio::test]
+async fn many_keys_of_metadata_and_an_accented_download_name_are_taken() {
+    boto(&Setup::default().start().await, "many_headers").await;
+}
+
+#[tokio::test]
 async fn a_gateway_is_not_ready_while_its_disk_is_full_or_cannot_be_written() {
     let rig = Setup::default().start().await;
     let (s3, spool, disk) = (rig.s3(), rig.gateways()[0].data_dir.join("spool"), rig.path("disk"));

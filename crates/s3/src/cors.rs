@@ -12,6 +12,10 @@ use super::request::parameter;
 use super::visit::Visit;
 use super::{Api, headers};
 
+/// Each header is matched against all of a bucket's patterns. An unsigned request can only read, and
+/// so has few.
+const MAX_UNSIGNED_HEADERS: usize = 64;
+
 /// What a request says about the page that sent it.
 pub(crate) struct CrossOrigin {
     origin: String,
@@ -65,6 +69,11 @@ impl Api {
         let asked: Vec<_> = asked.filter(|name| !name.is_empty()).collect();
         let rules = if will_be_signed(request.uri(), &asked) {
             vec![CorsRule::for_any_signed_request(&page.origin)]
+        } else if asked.len() > MAX_UNSIGNED_HEADERS {
+            return Err(s3_error!(
+                InvalidRequest,
+                "the preflight of an unsigned request may name {MAX_UNSIGNED_HEADERS} headers"
+            ));
         } else {
             self.public_rules(&request).await?
         };

@@ -1,7 +1,10 @@
-//! What is turned away before `s3s` acts on it: requests whose signatures it would trust too far.
+//! What is turned away before `s3s` acts on it: requests whose signatures it would trust too far,
+//! or would take too much to check. Anyone can send these, so each step is linear in their size.
 
-use std::collections::HashSet;
+use std::borrow::Cow;
+use std::collections::{HashMap, HashSet};
 
+use client::s3::MAX_HEADERS;
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use metadata::now_ms;
@@ -26,6 +29,35 @@ const HOISTED: &str = "x-amz-meta-* x-amz-acl x-amz-tagging x-amz-storage-class 
     if-match if-none-match x-amz-object-lock-* x-amz-bucket-object-lock-enabled \
     x-amz-bypass-governance-retention x-amz-server-side-encryption";
 
+/// Comes before all other work on a request.
+pub(crate) fn check_bounds<B>(request: &Request<B>) -> S3Result {
+    // A presigned URL may have any header as a parameter.
+    if parameters(request.uri()).nth(MAX_HEADERS).is_some() {
+        return Err(s3_error!(InvalidRequest, "send at most {MAX_HEADERS} parameters"));
+    }
+    // `s3s` copies a header's value for each time that it is listed.
+    let list = signed_headers(request.uri(), request.headers()).unwrap_or_default();
+    let mut names = HashSet::new();
+    if !list.split(';').all(|name| names.insert(name)) {
+        return Err(s3_error!(InvalidRequest, "list each of the signed headers only once"));
+    }
+    Ok(())
+}
+
+/// The list of the headers that a SigV4 signature covers, if the request has one. The cases come in
+/// the order in which `s3s` picks the signature that it checks.
+fn signed_headers<'a>(uri: &'a Uri, headers: &'a HeaderMap) -> Option<Cow<'a, str>> {
+    if older::is_used(uri) {
+        return None;
+    } else if parameter(uri, "X-Amz-Signature").is_some() {
+        return Some(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default());
+    }
+    // The credential comes first. It has four slashes, and any text between them.
+    let rest = text(headers, "authorization")?.splitn(5, '/').nth(4).unwrap_or_default();
+    let list = rest.split_once("SignedHeaders=").and_then(|(_, rest)| rest.split(',').next());
+    Some(list.unwrap_or_default().into())
+}
+
 /// Adds the headers that a request gives in another way. It must come before the signature is
 /// checked, since the older kind signs these parameters as the headers that they stand for.
 pub(crate) fn complete_headers<B>(request: &mut Request<B>) {
@@ -34,7 +66,7 @@ pub(crate) fn complete_headers<B>(request: &mut Request<B>) {
     if ["X-Amz-Signature", "Signature"].iter().any(|name| parameter(&uri, name).is_some()) {
         for (name, value) in parameters(&uri) {
             if let (Ok(name), Ok(value)) =
-                (HeaderName::try_from(&*name), HeaderValue::try_from(&*value))
+                (HeaderName::try_from(&*name), HeaderValue::from_bytes(value.as_bytes()))
                 && grammar::has(HOISTED, name.as_str())
                 && let Ok(entry) = headers.try_entry(name)
             {
@@ -63,7 +95,7 @@ pub(crate) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
             return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
         }
     }
-    if parameter(uri, "Signature").is_some() {
+    if older::is_used(uri) {
         let signature = older::check_signature(request, tenants);
         return signature.or_else(|mismatch| check_signed(uri, headers).and(Err(mismatch)));
     }
@@ -86,40 +118,36 @@ fn check_single(headers: &HeaderMap, name: &str) -> S3Result {
 }
 
 /// Fails if a signature, even a good one, does not cover the request. An unsigned
-/// `x-amz-copy-source` would turn a presigned PUT into a copy of any file. The cases come in the
-/// order in which `s3s` picks the signature that it checks.
+/// `x-amz-copy-source` would turn a presigned PUT into a copy of any file.
 pub(crate) fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
     check_single(headers, "content-type")?;
     let too_long = || s3_error!(AccessDenied, "a presigned URL lasts from a second to a week");
-    let authorization = text(headers, "authorization").unwrap_or_default();
-    let signed = if parameter(uri, "Signature").is_some() {
+    if older::is_used(uri) {
         let ends_s = parameter(uri, "Expires").and_then(|ends| ends.parse::<i64>().ok());
         if ends_s.is_none_or(|ends_s| ends_s > now_ms() / 1000 + MAX_PRESIGNED_S + CLOCK_SKEW_S) {
             return Err(too_long());
         }
         // `s3s` checks no hash of the payload under this signature.
         let hash = headers.get("x-amz-content-sha256");
-        (is_plain_in_the_older_form(uri) && hash.is_none_or(|hash| hash == "UNSIGNED-PAYLOAD"))
-            .then_some(None)
-            .ok_or_else(|| s3_error!(AccessDenied, "sign this request with SigV4"))?
+        if !is_plain_in_the_older_form(uri) || hash.is_some_and(|hash| hash != "UNSIGNED-PAYLOAD") {
+            return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
+        }
     } else if parameter(uri, "X-Amz-Signature").is_some() {
         let life_s = parameter(uri, "X-Amz-Expires").and_then(|life| life.parse().ok());
         if !life_s.is_some_and(|life_s| (1..=MAX_PRESIGNED_S).contains(&life_s)) {
             return Err(too_long());
         }
-        Some(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default())
-    } else if !headers.contains_key("authorization") {
-        // It is anonymous, so there is no signature to stretch.
-        None
-    } else {
-        let list = authorization.split_once("SignedHeaders=").map(|(_, rest)| rest);
-        Some(list.and_then(|rest| rest.split(',').next()).unwrap_or_default().into())
-    };
+    }
+    // With no list, either every such header is signed, or there is no signature to stretch.
+    let list = signed_headers(uri, headers);
+    let signed: Option<HashSet<_>> = list.as_ref().map(|list| list.split(';').collect());
+    let query: HashMap<_, _> =
+        parameters(uri).map(|(name, value)| (name.to_ascii_lowercase(), value)).collect();
     // The payload's hash and the time are signed apart from the headers, and so is the query.
     let is_listed = |name: &str, value: &HeaderValue| {
         matches!(name, "x-amz-content-sha256" | "x-amz-date")
-            || signed.as_ref().is_none_or(|list| list.split(';').any(|listed| listed == name))
-            || parameters(uri).any(|it| it.0.eq_ignore_ascii_case(name) && *value == *it.1)
+            || signed.as_ref().is_none_or(|signed| signed.contains(name))
+            || query.get(name).is_some_and(|it| *value == **it)
     };
     for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-")) {
         // `s3s` leaves a value that is not UTF-8 out of what it checks.

@@ -273,7 +273,7 @@ impl Found {
             if let Some(value) = value.filter(|value| !value.is_empty()) {
                 let invalid =
                     |_| s3_error!(InvalidArgument, "response-{name} has a control character");
-                headers.insert(name, HeaderValue::try_from(&*value).map_err(invalid)?);
+                headers.insert(name, HeaderValue::from_bytes(value.as_bytes()).map_err(invalid)?);
             }
         }
         Ok(headers)

@@ -6,7 +6,8 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
+use futures::future::ready;
+use futures::{FutureExt, TryFutureExt};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
 use hyper::http::uri::Scheme;
@@ -165,6 +166,7 @@ impl Server {
         let service = service_fn(|request| Box::pin(self.respond(request, from, pace)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
+        http.max_headers(client::s3::MAX_HEADERS);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
         let ended = tokio::select! {
             ended = &mut connection => ended,
@@ -188,7 +190,7 @@ impl Server {
         let (progress, early) = (Arc::new(Progress::default()), Early::default());
         let room = Room::default();
         let (visit, page) = (Visit::new(from, pace.clone()), CrossOrigin::of(&request));
-        guard::complete_headers(&mut request);
+        let bounded = guard::check_bounds(&request).map(|()| guard::complete_headers(&mut request));
         let asked = Asked::of(&request, visit.id);
         request.extensions_mut().insert(if self.tls.is_some() {
             Scheme::HTTPS
@@ -211,7 +213,7 @@ impl Server {
         let (server, to_log) = (self.clone(), visit.clone());
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
-            let outcome = server.route(request).await;
+            let outcome = ready(bounded).and_then(|()| server.route(request)).await;
             let response =
                 outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
             to_log.log_answer(&server.access_log, response.status(), response.headers()).await;

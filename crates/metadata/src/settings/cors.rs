@@ -97,10 +97,13 @@ fn is_origin(text: &str) -> bool {
     is_pattern(text) && text.bytes().all(|byte| byte.is_ascii_graphic()) && !host.contains('/')
 }
 
+/// It reads no more of the text, which a stranger chooses, than the pattern's length.
 fn matches(pattern: &str, text: &str) -> bool {
-    let (pattern, text) = (pattern.to_ascii_lowercase(), text.to_ascii_lowercase());
-    match pattern.split_once('*') {
-        Some((start, end)) => text.strip_prefix(start).is_some_and(|rest| rest.ends_with(end)),
-        None => pattern == text,
-    }
+    let Some((start, end)) = pattern.split_once('*') else {
+        return pattern.eq_ignore_ascii_case(text);
+    };
+    let text = text.as_bytes();
+    text.len() >= start.len() + end.len()
+        && text[..start.len()].eq_ignore_ascii_case(start.as_bytes())
+        && text[text.len() - end.len()..].eq_ignore_ascii_case(end.as_bytes())
 }
