@@ -178,6 +178,11 @@ async fn an_older_request_undoes_no_answer_and_a_revoked_key_changes_nothing() {
     boto_halting("overtaken").await;
 }
 
+#[tokio::test]
+async fn a_write_rests_on_no_tags_lock_or_bucket_that_has_changed() {
+    boto_halting("premises").await;
+}
+
 /// Runs cases that can halt the ledger.
 async fn boto_halting(module: &str) {
     let rig = Setup::default().start().await;

@@ -14,7 +14,8 @@ use metadata::{Kind, Metadata, Tags};
 use protocol::{Checksum, Claim, Credits, SectorId};
 
 use super::group::Groupable;
-use super::locks::{self, LockChange};
+use super::locks::{self, LockChange, lock_slot};
+use super::premises::{DefaultLocks, Premises};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, all_rows, exists, first, run, run_rows};
 use super::{
@@ -39,6 +40,7 @@ pub struct Intent {
     pub retags: Option<Serial>,
     pub condition: Option<Condition>,
     pub basis: Option<Basis>,
+    pub premises: Premises,
     pub deletes_file: bool,
     /// Its bucket must then exist.
     pub adds_file: bool,
@@ -72,11 +74,13 @@ pub enum Condition {
     Lock(LockChange),
 }
 
-/// The version that a write read as its own key's newest, and from which it was made. If that has
-/// changed, the write would undo the change, so it must be made afresh.
+/// The version from which a write was made. If that has changed, the write would undo the change, so
+/// it must be made afresh.
 #[derive(Debug, Clone)]
 pub struct Basis {
     pub version: Serial,
+    /// Whether the write read it as its own key's newest.
+    pub is_newest: bool,
     /// Its tags, if the write carries them over.
     pub tags: Option<Tags>,
 }
@@ -94,8 +98,10 @@ pub enum Turn {
     Contended,
     /// Whether its bucket exists, or is empty, depends on an earlier write that may still land.
     BucketContended,
-    /// Its [`Basis`] has changed, or a write that is in flight may change it.
+    /// Its [`Basis`] or its parts have changed, or a write that is in flight may change them.
     Outdated,
+    /// Its lock or its price must be worked out again. See [`Premises`].
+    Stale,
     NoSuchBucket,
     BucketNotEmpty,
     BucketHasLocks,
@@ -275,6 +281,7 @@ struct Shared {
     last_serial: Option<Serial>,
     /// What a write that adds a file to each bucket is told.
     refusals: HashMap<Bucket, Option<Turn>>,
+    default_locks: DefaultLocks,
     /// What each tenant had spent or set aside before, and what the group sets aside.
     credit: BTreeMap<String, (u64, u64)>,
 }
@@ -370,6 +377,10 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
     {
         return Ok((version, Turn::Outdated));
     }
+    let (bucket, newest_id) = (&intent.name.bucket, newest.as_ref().map(|(id, _)| *id));
+    if let Some(turn) = intent.premises.check(db, &mut shared.default_locks, bucket, newest_id)? {
+        return Ok((version, turn));
+    }
     let turn = match intent.condition {
         Some(Condition::Settings(change)) if flying.is_none() => {
             settings::judge(db, &intent.name.bucket, change)?
@@ -407,12 +418,13 @@ fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Seria
     Ok(Some((serials::next(db)?, refusal)))
 }
 
-/// A bucket's deletion and a file's saving exclude each other, so at most one of them succeeds.
+/// A bucket's deletion excludes a file's saving or locking, so at most one of them succeeds.
 ///
 /// Making a bucket leaves its settings alone, so it must not overtake the deletion that resets
 /// them, or a making that sets them. Files would be saved under the wrong settings in between.
 fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
-    if !intent.adds_file && !intent.deletes_bucket && !intent.makes_bucket {
+    let changes_lock = matches!(intent.condition, Some(Condition::Lock(_)));
+    if !intent.adds_file && !changes_lock && !intent.deletes_bucket && !intent.makes_bucket {
         return Ok(None);
     }
     let Bucket { tenant, name } = &intent.name.bucket;
@@ -446,7 +458,8 @@ impl Basis {
         let sql = "SELECT 1 FROM intents
                    WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND retags = 0 LIMIT 1";
         let key = (&name.bucket.tenant, &name.bucket.name, name.key.as_bytes());
-        if newest.as_ref().map(|(id, _)| *id) != Some(self.version) || exists(db, sql, key)? {
+        let is_replaced = newest.as_ref().map(|(id, _)| *id) != Some(self.version);
+        if self.is_newest && (is_replaced || exists(db, sql, key)?) {
             return Ok(false);
         }
         let Some(carried) = &self.tags else { return Ok(true) };
@@ -478,6 +491,7 @@ impl Intent {
             retags,
             condition,
             basis: None,
+            premises: Premises::default(),
             deletes_file,
             adds_file: false,
             deletes_bucket: false,
@@ -514,8 +528,10 @@ impl Intent {
             Some(_) => !gaps::any(db)? && newest >= doubts::below(db)?,
             None => matches!(self.condition, Some(Condition::AbsentOrSame)),
         };
-        // A file whose tags have changed is no longer what this write would make.
-        let is_repeat = (self.unheard == Some(newest) && tags::newest_entry(db, newest)?.is_none())
+        // A file whose tags or lock have changed is no longer what this write would make.
+        let is_repeat = (self.unheard == Some(newest)
+            && tags::newest_entry(db, newest)?.is_none()
+            && tags::newest_entry(db, lock_slot(newest))?.is_none())
             || (is_idempotent && recorded_fingerprint(db, newest)? == Some(fingerprint));
         Ok(is_repeat.then_some((newest, self.run)))
     }

@@ -1,5 +1,6 @@
 //! Buckets' settings, and which tenant holds each public name.
 
+use metadata::lock::BucketLock;
 use metadata::names::{Bucket, Serial};
 use metadata::settings::Settings;
 use metadata::{Kind, Metadata};
@@ -32,10 +33,8 @@ pub struct SettingsChange {
 impl Catalogue {
     pub async fn settings(&self, bucket: &Bucket) -> Result<Option<SettingsEntry>> {
         self.check_settled(bucket, Some("")).await?;
-        let sql = "SELECT name, tenant, version, entry FROM settings
-                   WHERE name = ?1 AND tenant = ?2";
-        let Bucket { tenant, name } = bucket.clone();
-        self.db.read(move |db| first(db, sql, (&name, &tenant), SettingsEntry::from_row)).await
+        let bucket = bucket.clone();
+        self.db.read(move |db| entry_of(db, &bucket)).await
     }
 
     /// The bucket that holds a public name, or else one that held it until it was deleted.
@@ -80,6 +79,15 @@ impl SettingsEntry {
         let bucket = Bucket { name: row.get(0)?, tenant: row.get(1)? };
         Ok(Self { bucket, version: Serial(row.get(2)?), metadata: row.decode(3)? })
     }
+}
+
+fn entry_of(db: Db, Bucket { tenant, name }: &Bucket) -> Result<Option<SettingsEntry>> {
+    let sql = "SELECT name, tenant, version, entry FROM settings WHERE name = ?1 AND tenant = ?2";
+    first(db, sql, (name, tenant), SettingsEntry::from_row)
+}
+
+pub(crate) fn default_lock(db: Db, bucket: &Bucket) -> Result<BucketLock> {
+    Ok(entry_of(db, bucket)?.and_then(|it| it.into_settings().object_lock).unwrap_or_default())
 }
 
 /// Takes in one of a bucket's own entries. Making a bucket leaves its settings as they are.

@@ -69,6 +69,8 @@ pub enum Added {
     Done {
         replaced: Option<Spooled>,
     },
+    /// A completion that is in flight has the same plaintext, from another sending.
+    Needless,
     /// It would take other bytes from under a completion that is in flight.
     BeingCompleted,
     NoSuchUpload,
@@ -108,7 +110,7 @@ impl Catalogue {
 
     pub async fn basis_of(&self, upload: Serial) -> Result<Option<Basis>> {
         let sql = "SELECT basis FROM uploads WHERE id = ?1 AND basis > 0";
-        let basis = |version| Basis { version: Serial(version), tags: None };
+        let basis = |version| Basis { version: Serial(version), is_newest: true, tags: None };
         self.db.read(move |db| first(db, sql, (upload.0,), |row| row.get(0).map(basis))).await
     }
 
@@ -117,6 +119,12 @@ impl Catalogue {
         let write = move |db: Db| {
             let replaced = held_part(db, upload, number)?;
             let old = replaced.map(|old| old.part);
+            if part.encryption.is_some()
+                && is_being_completed(db, upload)?
+                && has_etag(db, id, part.md5)?
+            {
+                return Ok(Added::Needless);
+            }
             // A completion pins the other parts, and so needs no protection for them.
             if old.is_some_and(|old| old != id && is_early(&old)) && is_being_completed(db, upload)?
             {
@@ -154,9 +162,7 @@ impl Catalogue {
     }
 
     pub async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>> {
-        let sql = "SELECT number, part FROM parts WHERE upload = ?1";
-        let read = move |db: Db| all(db, sql, (id.0,), |row| Ok((row.get(0)?, row.decode(1)?)));
-        Ok(self.db.read(read).await?.into_iter().collect())
+        self.db.read(move |db| parts_of(db, id)).await
     }
 
     /// The claim of the entry that saved a part, if one has.
@@ -213,6 +219,27 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+fn parts_of(db: Db, id: Serial) -> Result<BTreeMap<i32, Part>> {
+    let sql = "SELECT number, part FROM parts WHERE upload = ?1";
+    Ok(all(db, sql, (id.0,), |row| Ok((row.get(0)?, row.decode(1)?)))?.into_iter().collect())
+}
+
+/// Whether none of these parts of one upload has been replaced.
+pub(crate) fn holds_all(db: Db, parts: &[PartId]) -> Result<bool> {
+    let Some(&PartId { upload, .. }) = parts.first() else { return Ok(true) };
+    let held = parts_of(db, upload)?;
+    Ok(parts
+        .iter()
+        .all(|id| held.get(&id.number).is_some_and(|it| it.id(upload, id.number) == *id)))
+}
+
+/// Whether the part that is held under this one's number has this ETag.
+fn has_etag(db: Db, id: PartId, etag: [u8; 16]) -> Result<bool> {
+    let sql = "SELECT part FROM parts WHERE upload = ?1 AND number = ?2";
+    let held: Option<Part> = decoded(db, sql, (id.upload.0, id.number))?;
+    Ok(held.is_some_and(|held| held.md5 == etag))
 }
 
 pub(crate) fn is_open(db: Db, id: Serial) -> Result<bool> {

@@ -1,5 +1,7 @@
 //! S3's Object Lock, as it is saved. `journal/object-lock.md` has the design.
 
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
 use protocol::{Retention, RetentionMode, UnixTime, Window};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,20 @@ pub enum Period {
 }
 
 impl Lock {
+    /// Adds a bucket's default, counted from when the file was saved, unless there is a retention.
+    pub fn with_default(self, default: Option<(RetentionMode, Period)>, saved_ms: i64) -> Self {
+        let (Some((mode, period)), None) = (default, self.retention) else { return self };
+        let span = match period {
+            Period::Days(days) => days.days(),
+            Period::Years(years) => years.years(),
+        };
+        let saved = Timestamp::from_millisecond(saved_ms).unwrap_or(Timestamp::MAX);
+        let until = TimeZone::UTC.to_datetime(saved).saturating_add(span);
+        let until = TimeZone::UTC.to_timestamp(until).unwrap_or(Timestamp::MAX);
+        let until = UnixTime(until.as_millisecond().max(0).cast_unsigned());
+        Self { retention: Some(Retention { mode, until }), is_default: true, ..self }
+    }
+
     /// When it stops keeping its version, in milliseconds since 1970.
     pub fn until_ms(&self) -> i64 {
         match self.retention {

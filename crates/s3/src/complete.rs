@@ -6,7 +6,7 @@ use hyper::http::uri;
 use metadata::checksum::{Algorithm, Checksum, Scheme};
 use metadata::names::{Name, Serial};
 use metadata::{File, FilePart, Kind};
-use objects::{Content, Failure, Part, Plan, Write};
+use objects::{Content, Contention, Failure, Part, Plan, Write};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
@@ -44,7 +44,13 @@ impl Api {
     pub(crate) async fn complete(&self, request: S3Request<Input>) -> S3Result<Output> {
         body::check_list_of_parts(&request)?;
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        let done = Box::pin(self.save_parts(&request, name.clone())).await?;
+        let contention = Contention::begin();
+        let done = loop {
+            if let Some(done) = Box::pin(self.save_parts(&request, name.clone())).await? {
+                break done;
+            }
+            contention.pause().await?;
+        };
         if let Some(version) = done.version_id.as_deref().and_then(Serial::parse) {
             early::allow_soon(&request, version, done.server_side_encryption.is_some());
             self.until_sealed(&name, version).await?;
@@ -52,7 +58,8 @@ impl Api {
         Ok(done)
     }
 
-    async fn save_parts(&self, request: &S3Request<Input>, name: Name) -> S3Result<Output> {
+    /// Returns `None` if a part was sent again before the completion had its turn.
+    async fn save_parts(&self, request: &S3Request<Input>, name: Name) -> S3Result<Option<Output>> {
         let (input, caller) = (&request.input, Caller::of(&request.extensions)?);
         let upload = Serial::parse(&input.upload_id).ok_or(Failure::NoSuchUpload)?;
         let listed = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref());
@@ -60,7 +67,7 @@ impl Api {
         let listed = listed.ok_or_else(|| s3_error!(MalformedXML, "list at least one part"))?;
         let repeat = || async {
             let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
-            self.completed(request, &name, upload, &etag(&md5s.unwrap_or_default())).await
+            self.completed(request, &name, upload, &etag(&md5s.unwrap_or_default())).await.map(Some)
         };
         if self.store.writes.may_be_completed_unseen(upload) {
             return repeat().await.map_err(|_| Failure::Incomplete.into());
@@ -83,8 +90,8 @@ impl Api {
         }
         let parts = choose(listed, parts)?;
         let scheme = plan.scheme.or_else(|| claimed_crc(request, &parts));
-        let lock = self.lock_wanted(&name.bucket, plan.lock).await?.starting_now();
-        let file = assemble(upload, Plan { scheme, lock, ..plan }, &parts);
+        self.check_lock(&name.bucket, plan.lock).await?;
+        let file = assemble(upload, Plan { scheme, ..plan }, &parts);
         check_whole(request, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
@@ -95,17 +102,22 @@ impl Api {
         key.inspect(|key| key.mask_all(&mut saved));
         let (kind, content) = (Kind::File(saved), Content::Staged(bodies.collect()));
         let basis = self.store.reads.basis_of(upload).await?;
-        let flight = self
-            .store
-            .writes
-            .write(Write { name: name.clone(), kind, content, condition, basis }, &caller.authority)
-            .await?;
+        let write = Write { content, condition, basis, ..Write::bare(name.clone(), kind) };
+        let flight = self.store.writes.write(write, &caller.authority).await;
+        if let Err(Failure::Contended) = flight {
+            let held = self.store.reads.parts(upload).await?;
+            let bytes_of = |number: &i32| held.get(number).map(|part| part.blake3);
+            if parts.iter().any(|(number, part)| bytes_of(number) != Some(part.blake3)) {
+                return Ok(None);
+            }
+        }
+        let flight = flight?;
 
         let done = output(request, &name, &file, flight.version);
         early::allow_soon(request, flight.version, done.server_side_encryption.is_some());
-        let Err(error) = landed(flight).await else { return Ok(done) };
+        let Err(error) = landed(flight).await else { return Ok(Some(done)) };
         // An earlier attempt may have completed the upload after we looked.
-        self.completed(request, &name, upload, &file.etag).await.map_err(|_| error)
+        self.completed(request, &name, upload, &file.etag).await.map(Some).map_err(|_| error)
     }
 
     /// Repeats a completion's answer. The upload's id is saved with its file, so this works even

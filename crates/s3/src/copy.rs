@@ -53,7 +53,7 @@ impl Api {
         }
     }
 
-    /// Returns `None` for a copy onto itself whose source another write has changed, or may change.
+    /// Returns `None` for a copy whose source another write has changed, or may change.
     async fn try_to_copy(
         &self,
         request: &S3Request<CopyObjectInput>,
@@ -67,17 +67,15 @@ impl Api {
         if !retags {
             source.check_tags()?;
         }
-        let basis = (from == name && is_newest(&input.copy_source)?).then(|| Basis {
+        let replaces_source = from == name && is_newest(&input.copy_source)?;
+        let basis = Some(Basis {
             version: source.version,
+            is_newest: replaces_source,
             tags: (!retags).then(|| source.file.tags.clone()),
         });
-        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?).await?;
-        let mut file = File {
-            upload: None,
-            depositor: None,
-            lock: lock.starting_now(),
-            ..source.file.clone()
-        };
+        let lock = locks::from_headers(&request.headers)?;
+        self.check_lock(&name.bucket, lock).await?;
+        let mut file = File { upload: None, depositor: None, lock, ..source.file.clone() };
         let key = encryption::key_of(request)?;
         if retags {
             file.tags = tags::from_header(&request.headers)?;
@@ -136,7 +134,7 @@ impl Api {
         key.inspect(|key| key.mask_all(&mut file));
         let write = Write { name: name.clone(), kind: Kind::File(file), content, condition, basis };
         let flight = match self.store.writes.write(write, authority(request)?).await {
-            Err(Failure::Contended) if !is_conditional => return Ok(None),
+            Err(Failure::Contended) if !is_conditional || !replaces_source => return Ok(None),
             started => started?,
         };
         let version = flight.version;

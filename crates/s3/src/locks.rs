@@ -3,8 +3,7 @@
 use std::time::SystemTime;
 
 use hyper::HeaderMap;
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
+use jiff::Timestamp;
 use metadata::lock::{BucketLock, Lock, Period};
 use metadata::names::{Bucket, Name, Serial};
 use objects::Failure;
@@ -31,13 +30,13 @@ const MAX_DAYS: i32 = 36_500;
 const MAX_YEARS: i32 = 100;
 
 impl Api {
-    /// The lock that a request asks for its new file, and the bucket's default.
-    pub(crate) async fn lock_wanted(&self, bucket: &Bucket, lock: Lock) -> S3Result<Wanted> {
+    /// Fails unless a new file can have this lock. It gets its bucket's default when it is written.
+    pub(crate) async fn check_lock(&self, bucket: &Bucket, lock: Lock) -> S3Result {
         let settings = self.store.reads.bucket_lock(bucket, lock.retention.is_none()).await?;
         if settings.is_none() && lock != Lock::default() {
             return Err(not_enabled());
         }
-        Ok(Wanted { lock, default: settings.and_then(|it| it.default) })
+        Ok(())
     }
 
     /// A version's lock, for the calls that need a bucket with Object Lock.
@@ -156,30 +155,6 @@ impl Api {
             version.map_err(|_| s3_error!(InvalidArgument, "after-version is a number"))?;
         let prefix = self.whole_bucket(request).await?.key(prefix);
         Ok(self.store.reads.list_locks(prefix, (after, Serial(version))).await?)
-    }
-}
-
-/// The lock of a file whose bytes may still be arriving.
-#[derive(Clone, Copy)]
-pub(crate) struct Wanted {
-    lock: Lock,
-    default: Option<(RetentionMode, Period)>,
-}
-
-impl Wanted {
-    /// A default counts from when the file is saved.
-    pub(crate) fn starting_now(self) -> Lock {
-        let (Some((mode, period)), None) = (self.default, self.lock.retention) else {
-            return self.lock;
-        };
-        let span = match period {
-            Period::Days(days) => days.days(),
-            Period::Years(years) => years.years(),
-        };
-        let until = TimeZone::UTC.to_datetime(Timestamp::now()).saturating_add(span);
-        let until = TimeZone::UTC.to_timestamp(until).unwrap_or(Timestamp::MAX);
-        let retention = Some(Retention { mode, until: unix_time(until) });
-        Lock { retention, is_default: true, ..self.lock }
     }
 }
 

@@ -36,7 +36,7 @@ impl Api {
             return Err(Failure::WouldOverwrite.into());
         }
         let lock = locks::from_headers(&request.headers)?;
-        self.lock_wanted(&name.bucket, lock).await?;
+        self.check_lock(&name.bucket, lock).await?;
         let encryption = encryption::key_of(&request)?.map(|key| key.new_part());
         let plan = Plan {
             headers,

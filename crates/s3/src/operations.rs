@@ -422,6 +422,12 @@ impl S3 for Api {
         writes
             .change_settings(&bucket, authority(&request)?, |it| it.object_lock = Some(lock))
             .await?;
+        // No file that took its turn under the old default may appear after this answer.
+        if lock.default.is_some() {
+            let why = "the default is set, but earlier uploads are still being saved; ask again";
+            let earlier = writes.await_writes_under(&bucket.key("")).await;
+            earlier.map_err(|_| s3_error!(InternalError, "{why}"))?;
+        }
         Ok(S3Response::new(PutObjectLockConfigurationOutput::default()))
     }
 

@@ -3,6 +3,7 @@
 use hyper::header::EXPECT;
 use metadata::checksum::Algorithm;
 use metadata::encryption::Encryptor;
+use metadata::lock::Lock;
 use metadata::names::Name;
 use metadata::{File, Kind};
 use objects::{Content, Failure, PendingWrite, Write};
@@ -52,14 +53,15 @@ impl Api {
         if header("x-amz-checksum-type") == Some("COMPOSITE") {
             return Err(s3_error!(InvalidRequest, "only a file in parts has a composite checksum"));
         }
-        let lock = self.lock_wanted(&name.bucket, locks::from_headers(&request.headers)?);
+        let lock = locks::from_headers(&request.headers)?;
+        if lock != Lock::default() {
+            self.check_lock(&name.bucket, lock).await?;
+        }
         let key = encryption::key_of(&request)?;
         let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
 
         let stage = || self.store.writes.stage(&name, expected.size_bytes, &caller.authority);
-        let (lock, staging) = tokio::join!(lock, self.stage_despite_slow_uploads(stage));
-        let lock = lock?;
-        let staging = match staging {
+        let staging = match self.stage_despite_slow_uploads(stage).await {
             Err(Failure::Overloaded) if !request.headers.contains_key(EXPECT) => {
                 // A client that is still sending would see only that its connection was closed.
                 self.discard(&request, body, &expected).await?;
@@ -83,7 +85,7 @@ impl Api {
             upload: None,
             tags,
             depositor,
-            lock: lock.starting_now(),
+            lock,
             encryption: encryption.into_iter().collect(),
         };
         key.inspect(|key| key.mask_all(&mut file));

@@ -31,7 +31,7 @@ impl Api {
         loop {
             let file = self.find_current(&name, version).await?.version;
             // A copy onto itself that is in flight would carry the old tags into the next version.
-            let basis = is_newest.then_some(Basis { version: file, tags: None });
+            let basis = is_newest.then_some(Basis { version: file, is_newest, tags: None });
             match self
                 .store
                 .writes

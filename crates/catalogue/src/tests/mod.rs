@@ -6,6 +6,7 @@ mod disks;
 mod doubts;
 mod locks;
 mod names;
+mod premises;
 mod rebuilding;
 mod reconnecting;
 mod renewals;

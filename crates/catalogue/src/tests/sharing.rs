@@ -48,6 +48,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     Intent {
         part: None,
         basis: None,
+        premises: Premises::default(),
         advance: Credits::ZERO,
         adds_file: false,
         deletes_bucket: false,

@@ -95,7 +95,7 @@ async fn a_change_to_the_newest_version_joins_none_while_a_copy_may_replace_that
         let intent = Intent { retags, basis, ..sharing::intent(run, "a", bytes) };
         catalogue.begin(Intent { credit: Credits::MAX_SUPPLY, ..intent }).await.unwrap().1
     };
-    let basis = |tags| Some(Basis { version: Serial(1), tags });
+    let basis = |tags| Some(Basis { version: Serial(1), is_newest: true, tags });
     assert_eq!(begin("copy", None, basis(Some(Tags::new()))).await, Turn::Go);
     assert_eq!(begin("tags", Some(Serial(1)), None).await, Turn::Go);
     assert_eq!(begin("tags", Some(Serial(1)), basis(None)).await, Turn::Outdated);

@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::{Archive, Draft, Holdup, SaveError, Writer};
-use catalogue::{Basis, Catalogue, Condition, Intent, RunId, Turn, fingerprint, lock_slot};
+use catalogue::{
+    Basis, Catalogue, Condition, Intent, Premises, RunId, Turn, fingerprint, lock_slot,
+};
 use fair::Permit;
 use futures::TryStreamExt;
 use metadata::names::{Name, Serial};
@@ -67,6 +69,8 @@ pub enum Content {
 /// A write that is ready for its turn.
 struct Priced {
     intent: Intent,
+    /// The condition that it came with, which may not be its intent's.
+    asked: Option<Condition>,
     authority: Authority,
     kind: Kind,
     content: Content,
@@ -75,6 +79,22 @@ struct Priced {
     /// The part of the intent's charge that its lock sets aside, and that is not spent yet.
     set_aside: Credits,
     place: Permit,
+}
+
+enum Start {
+    Begun(PendingWrite),
+    /// It must be priced again.
+    Stale(Box<Write>),
+}
+
+impl Priced {
+    fn unpriced(self) -> Write {
+        let Self { intent: Intent { name, basis, .. }, asked, mut kind, content, .. } = self;
+        if let Kind::File(file) = &mut kind {
+            file.lock = file.lock.as_requested();
+        }
+        Write { name, kind, content, condition: asked, basis }
+    }
 }
 
 impl Content {
@@ -110,8 +130,9 @@ impl Write {
     }
 
     /// Equal for a write and its retry. A condition lets one writer win, so two that have the same
-    /// bytes stay apart, unless they complete the same upload, or the client did not set it.
-    fn fingerprint(&self) -> Option<blake3::Hash> {
+    /// bytes stay apart, unless they complete the same upload, or the client did not set it. Two
+    /// plain puts also stay apart if their bucket's default lock has changed between them.
+    fn fingerprint(&self, premises: &Premises) -> Option<blake3::Hash> {
         let completes = self.kind.file().is_some_and(|file| file.upload.is_some());
         let content = match &self.content {
             Content::None | Content::DeletionId(_) => Vec::new(),
@@ -120,8 +141,15 @@ impl Write {
                 source.claim.entry.parts().iter().map(|p| p.checksum).collect()
             }
         };
-        (matches!(self.condition, None | Some(Condition::AbsentOrSame)) || completes)
-            .then(|| fingerprint(&self.kind, content))
+        let print = fingerprint(&self.kind, content);
+        match (&self.condition, premises.default_lock.and_then(|lock| lock.default)) {
+            _ if completes => Some(print),
+            (None, Some(default)) => {
+                Some(blake3::keyed_hash(print.as_bytes(), &codec::encode(&default)))
+            }
+            (None | Some(Condition::AbsentOrSame), _) => Some(print),
+            (Some(_), _) => None,
+        }
     }
 }
 
@@ -189,27 +217,60 @@ impl Writes {
     /// Fails with [`Failure::Contended`] if its basis is out of date.
     pub async fn write(
         self: &Arc<Self>,
-        write: Write,
+        mut write: Write,
         authority: &Authority,
     ) -> Result<PendingWrite, Failure> {
-        self.check_level()?;
-        let write = self.price(write, authority.clone()).await?;
-        let ((begun, turn), (completion, outcome)) = (oneshot::channel(), watch::channel(None));
-        let writes = self.clone();
+        let contention = Contention::begin();
+        loop {
+            self.check_level()?;
+            let priced = self.price(write, authority.clone()).await?;
+            match self.start(priced).await? {
+                Start::Begun(pending) => return Ok(pending),
+                Start::Stale(again) => write = *again,
+            }
+            contention.pause().await?;
+        }
+    }
+
+    async fn start(self: &Arc<Self>, write: Priced) -> Result<Start, Failure> {
+        let ((begun, start), writes) = (oneshot::channel(), self.clone());
+        let (completion, outcome) = watch::channel(None);
         tokio::spawn(fair::Tenant::current().scope(async move {
-            let turn = writes.take_turn(&write, &completion).await;
-            _ = begun.send(turn.clone().map(|(version, _)| version));
-            if let Ok((version, turn)) = turn {
-                writes.see_through(write, version, turn, completion).await;
+            match writes.take_turn(&write, &completion).await {
+                Ok((_, Turn::Stale)) => _ = begun.send(Ok(Start::Stale(write.unpriced().into()))),
+                Ok((version, turn)) => {
+                    let pending = PendingWrite { version, outcome: completion.subscribe() };
+                    _ = begun.send(Ok(Start::Begun(pending)));
+                    writes.see_through(write, version, turn, completion).await;
+                }
+                Err(failure) => _ = begun.send(Err(failure)),
             }
         }));
         // The task ends early only if the gateway does, and then nothing may be said of the write.
-        let Ok(version) = turn.await else { return std::future::pending().await };
-        Ok(PendingWrite { version: version?, outcome })
+        let Ok(start) = start.await else { return std::future::pending().await };
+        // Until now, this has shown the task that its client is still there.
+        drop(outcome);
+        start
     }
 
-    async fn price(&self, write: Write, authority: Authority) -> Result<Priced, Failure> {
-        let fingerprint = write.fingerprint();
+    /// Gives a new file its bucket's default, and notes what it rests on.
+    async fn prepare(&self, write: &mut Write) -> Result<Premises, Failure> {
+        let mut premises = Premises::default();
+        let Kind::File(file) = &mut write.kind else { return Ok(premises) };
+        if file.lock.retention.is_none() {
+            let lock = self.reads.bucket_lock(&write.name.bucket, true).await?.unwrap_or_default();
+            file.lock = file.lock.with_default(lock.default, now_ms());
+            premises.default_lock = Some(lock);
+        }
+        if let Content::Staged(bodies) = &write.content {
+            premises.parts = bodies.iter().filter_map(Staged::part).collect();
+        }
+        Ok(premises)
+    }
+
+    async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
+        let mut premises = Box::pin(self.prepare(&mut write)).await?;
+        let (fingerprint, asked) = (write.fingerprint(&premises), write.condition.clone());
         let Write { name, mut kind, content, mut condition, basis } = write;
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
         let mut unheard =
@@ -229,7 +290,7 @@ impl Writes {
             Content::Copy(source) => self.reusable(source).await,
             // Looking for the same bytes takes time, which would tell a write-only key of them.
             Content::Staged(bodies) if kind.file().is_some_and(|it| it.depositor.is_none()) => {
-                Box::pin(self.saved_already(&name, bodies)).await
+                Box::pin(self.first_sending(&name, bodies, &mut premises)).await
             }
             Content::Staged(_) | Content::None | Content::DeletionId(_) => None,
         };
@@ -281,8 +342,9 @@ impl Writes {
             fingerprint,
             condition,
             basis,
+            premises,
         };
-        Ok(Priced { intent, authority, kind, content, reused, set_aside, place })
+        Ok(Priced { intent, asked, authority, kind, content, reused, set_aside, place })
     }
 
     /// A client retries at another gateway mostly because the first has died. If the first attempt
@@ -363,7 +425,7 @@ impl Writes {
     }
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
-        let Priced { intent, authority, kind, mut content, reused, set_aside, place } = write;
+        let Priced { intent, authority, kind, mut content, reused, set_aside, place, .. } = write;
         let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
         // Packing can take minutes. A later time would have `sync` skip an edit made meanwhile.

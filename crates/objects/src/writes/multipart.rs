@@ -79,7 +79,9 @@ impl Writes {
         let place = self.in_flight.place_for(&name.bucket.tenant, authority)?;
         let (writes, name, id) = (self.clone(), name.clone(), part.id(upload, number));
         let adding = tokio::spawn(async move {
-            writes.keep_part(id, part, body).await?;
+            if !writes.keep_part(id, part, body).await? {
+                return Ok(());
+            }
             drop(place);
             let is_saved = async || matches!(writes.catalogue.saved_part(id).await, Ok(Some(_)));
             if is_early(&id) && (!writes.seems_resent(&name, &id).await || is_saved().await) {
@@ -92,12 +94,16 @@ impl Writes {
         outcome
     }
 
-    /// The file is durable before the catalogue names it.
-    async fn keep_part(&self, id: PartId, part: Part, body: Staged) -> Result<(), Failure> {
+    /// The file is durable before the catalogue names it. Says whether this sending was needed.
+    async fn keep_part(&self, id: PartId, part: Part, body: Staged) -> Result<bool, Failure> {
         let (file, _room) = self.spool.keep(body, id).await?;
         match self.catalogue.add_part(part, file).await? {
             Added::Done { replaced: None } => {}
             Added::Done { replaced: Some(replaced) } => self.spool.remove_part(replaced).await,
+            Added::Needless => {
+                self.spool.remove_part(file).await;
+                return Ok(false);
+            }
             Added::BeingCompleted => {
                 self.spool.remove_part(file).await;
                 return Err(Failure::BeingCompleted);
@@ -107,7 +113,7 @@ impl Writes {
                 return Err(Failure::NoSuchUpload);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     pub fn part_body(&self, upload: Serial, number: i32, part: &Part) -> Staged {

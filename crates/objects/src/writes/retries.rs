@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use archive::Draft;
-use catalogue::{Version, fingerprint_of};
+use catalogue::{Premises, Version, fingerprint_of};
 use client::health::{Footprint, HealthChecker, HealthError};
 use futures::{Stream, TryStreamExt};
 use metadata::names::{Name, Serial};
@@ -40,10 +40,30 @@ impl Writes {
         matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))
     }
 
+    /// The pieces that a resent file can share. If there are none, `premises` notes what was seen.
+    pub(super) async fn first_sending(
+        &self,
+        name: &Name,
+        bodies: &[Staged],
+        premises: &mut Premises,
+    ) -> Option<Vec<Draft>> {
+        let newest = self.catalogue.version(name, None).await.ok()?;
+        let seen = newest.as_ref().map(|it| it.id).unwrap_or_default();
+        let drafts = self.saved_already(newest, bodies).await;
+        if drafts.is_none() {
+            premises.new_bytes = Some((seen, bodies.iter().map(|body| body.blake3).collect()));
+        }
+        drafts
+    }
+
     /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
     /// read back first: a lab that sends a file again because it cannot read it must get new ones.
-    pub(super) async fn saved_already(&self, name: &Name, bodies: &[Staged]) -> Option<Vec<Draft>> {
-        let newest = self.recent_version(name).await?;
+    async fn saved_already(
+        &self,
+        newest: Option<Version>,
+        bodies: &[Staged],
+    ) -> Option<Vec<Draft>> {
+        let newest = newest.filter(is_recent)?;
         let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
         if !saved.eq(bodies.iter().map(|body| body.blake3)) {
             return None;
@@ -99,9 +119,12 @@ impl Writes {
     }
 
     pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
-        let newest = self.catalogue.version(name, None).await.ok()??;
-        (now_ms() - newest.metadata.modified_ms < RECENT_MS).then_some(newest)
+        self.catalogue.version(name, None).await.ok()?.filter(is_recent)
     }
+}
+
+fn is_recent(version: &Version) -> bool {
+    now_ms() - version.metadata.modified_ms < RECENT_MS
 }
 
 /// Whether a read begins at once, and ends well in the time that a slow link needs.

@@ -311,6 +311,11 @@ impl Staging {
 }
 
 impl Staged {
+    /// The part of an upload that it is, until that is pinned.
+    pub(super) fn part(&self) -> Option<PartId> {
+        if let Place::Part(part) = self.place { Some(part) } else { None }
+    }
+
     /// A part that is in the spool, which must be [pinned](Spool::pin) before it is read.
     pub(crate) fn of_part(part: PartId) -> Self {
         let PartId { size_bytes, blake3, .. } = part;
