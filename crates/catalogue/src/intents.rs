@@ -200,6 +200,33 @@ impl Catalogue {
         self.db.read(read).await
     }
 
+    /// The date of the file that is in flight as `version`: when its upload or its request began, or
+    /// just after the version that it replaces. `None` if that one is in flight too, and has no date.
+    pub async fn date_for(
+        &self,
+        (name, version): (&Name, Serial),
+        upload: Option<Serial>,
+        began_ms: i64,
+    ) -> Result<Option<i64>> {
+        let Name { bucket, key } = name.clone();
+        let read = move |db: Db| {
+            let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key = ?3
+                       AND version < ?4 AND retags = 0 LIMIT 1";
+            if exists(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes(), version.0))? {
+                return Ok(None);
+            }
+            let sql = "SELECT modified_ms + 1 FROM versions
+                       WHERE bucket = ?1 AND key = ?2 AND age > ?3 ORDER BY age LIMIT 1";
+            let older = (buckets::id(db, &bucket)?, key.as_bytes(), -version.0);
+            let earliest_ms = first(db, sql, older, |row| row.get::<i64>(0))?;
+            let sql = "SELECT started_ms FROM uploads WHERE id = ?1";
+            let started_ms =
+                first(db, sql, (upload.unwrap_or_default().0,), |row| row.get::<i64>(0))?;
+            Ok(earliest_ms.max(started_ms.or(Some(began_ms))))
+        };
+        self.db.read(read).await
+    }
+
     pub async fn floors(&self) -> Result<WriteFloors> {
         let floor = |row: &Row| Ok((row.get(0)?, SectorId(row.get(1)?)));
         let read = move |db: Db| all(db, "SELECT version, floor FROM intents", (), floor);

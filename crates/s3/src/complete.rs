@@ -194,6 +194,7 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         tags: plan.tags,
         depositor: plan.depositor,
         lock: plan.lock,
+        saved_ms: None,
     }
 }
 

@@ -132,7 +132,8 @@ impl Api {
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let is_conditional = condition.is_some();
         key.inspect(|key| key.mask_all(&mut file));
-        let write = Write { name: name.clone(), kind: Kind::File(file), content, condition, basis };
+        let write =
+            Write { content, condition, basis, ..Write::bare(name.clone(), Kind::File(file)) };
         let flight = match self.store.writes.write(write, authority(request)?).await {
             Err(Failure::Contended) if !is_conditional || !replaces_source => return Ok(None),
             started => started?,

@@ -13,7 +13,7 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
-use super::visit::Caller;
+use super::visit::{Caller, Visit};
 use super::{Api, conditions, encryption, landed, locks, tags};
 
 impl Api {
@@ -85,16 +85,18 @@ impl Api {
             upload: None,
             tags,
             depositor,
+            saved_ms: None,
             lock,
             encryption: encryption.into_iter().collect(),
         };
         key.inspect(|key| key.mask_all(&mut file));
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
+        let began_ms = Some(Visit::of(&request.extensions)?.arrived.as_millisecond());
         let flight = self
             .store
             .writes
             .write(
-                Write { name: name.clone(), kind, content, condition, basis: None },
+                Write { name: name.clone(), kind, content, condition, basis: None, began_ms },
                 &caller.authority,
             )
             .await?;

@@ -20,6 +20,7 @@ use catalogue::{
 };
 use fair::Permit;
 use futures::TryStreamExt;
+use metadata::charges::Month;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
@@ -53,6 +54,8 @@ pub struct Write {
     pub content: Content,
     pub condition: Option<Condition>,
     pub basis: Option<Basis>,
+    /// When its body began to arrive, if it is a put.
+    pub began_ms: Option<i64>,
 }
 
 pub enum Content {
@@ -71,6 +74,7 @@ struct Priced {
     intent: Intent,
     /// The condition that it came with, which may not be its intent's.
     asked: Option<Condition>,
+    began_ms: Option<i64>,
     authority: Authority,
     kind: Kind,
     content: Content,
@@ -89,11 +93,12 @@ enum Start {
 
 impl Priced {
     fn unpriced(self) -> Write {
-        let Self { intent: Intent { name, basis, .. }, asked, mut kind, content, .. } = self;
+        let Self { intent: Intent { name, basis, .. }, asked, began_ms, mut kind, content, .. } =
+            self;
         if let Kind::File(file) = &mut kind {
             file.lock = file.lock.as_requested();
         }
-        Write { name, kind, content, condition: asked, basis }
+        Write { name, kind, content, condition: asked, basis, began_ms }
     }
 }
 
@@ -126,7 +131,7 @@ impl Content {
 impl Write {
     /// A write that has no bytes.
     pub fn bare(name: Name, kind: Kind) -> Self {
-        Self { name, kind, content: Content::None, condition: None, basis: None }
+        Self { name, kind, content: Content::None, condition: None, basis: None, began_ms: None }
     }
 
     /// Equal for a write and its retry. A condition lets one writer win, so two that have the same
@@ -271,7 +276,7 @@ impl Writes {
     async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
         let mut premises = Box::pin(self.prepare(&mut write)).await?;
         let (fingerprint, asked) = (write.fingerprint(&premises), write.condition.clone());
-        let Write { name, mut kind, content, mut condition, basis } = write;
+        let Write { name, mut kind, content, mut condition, basis, began_ms } = write;
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
         let mut unheard =
             self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
@@ -344,7 +349,7 @@ impl Writes {
             basis,
             premises,
         };
-        Ok(Priced { intent, asked, authority, kind, content, reused, set_aside, place })
+        Ok(Priced { intent, asked, began_ms, authority, kind, content, reused, set_aside, place })
     }
 
     /// A client retries at another gateway mostly because the first has died. If the first attempt
@@ -425,17 +430,37 @@ impl Writes {
     }
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
-        let Priced { intent, authority, kind, mut content, reused, set_aside, place, .. } = write;
+        let Priced {
+            intent,
+            authority,
+            mut kind,
+            mut content,
+            reused,
+            set_aside,
+            place,
+            began_ms,
+            ..
+        } = write;
         let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
-        // Packing can take minutes. A later time would have `sync` skip an edit made meanwhile.
-        let modified_ms = now_ms();
+        let saved_ms = now_ms();
         let mut queued = content.take_place();
         queued.iter_mut().for_each(|it| it.begin_waiting(Instant::now()));
         let saved = async {
             let (tenant, is_part) = (&name.bucket.tenant, part.is_some());
             let is_patient = queued.as_ref().is_some_and(|it| it.is_patient);
             let sha256 = content.sha256();
+            let mut modified_ms = saved_ms;
+            // A later date would have `sync` skip an edit that was made during the upload. Clients
+            // compare whole seconds.
+            let began_ms = began_ms.unwrap_or(saved_ms);
+            if let Kind::File(file) = &mut kind
+                && (upload.is_some() || began_ms / 1000 < saved_ms / 1000)
+            {
+                let date = Box::pin(self.catalogue.date_for((&name, version), upload, began_ms));
+                modified_ms = date.await?.unwrap_or(saved_ms);
+                file.saved_ms = (Month::of(modified_ms) < Month::of(saved_ms)).then_some(saved_ms);
+            }
             let drafts = match reused {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,

@@ -13,6 +13,7 @@ use protocol::Receipt;
 use tokio::time::timeout;
 
 use super::Writes;
+use super::multipart::UPLOAD_LIFE_MS;
 use super::spool::Staged;
 use crate::failure::Failure;
 
@@ -123,8 +124,13 @@ impl Writes {
     }
 }
 
+/// A file's date is when its upload began, so this allows for the longest that it can have taken.
 fn is_recent(version: &Version) -> bool {
-    now_ms() - version.metadata.modified_ms < RECENT_MS
+    let sending_ms = version.file().map_or(0, |file| match file.upload {
+        Some(_) => UPLOAD_LIFE_MS,
+        None => (1e3 * file.size_bytes as f64 / SLOW_READ_RATE) as i64,
+    });
+    now_ms() - version.metadata.modified_ms < RECENT_MS + sending_ms
 }
 
 /// Whether a read begins at once, and ends well in the time that a slow link needs.
