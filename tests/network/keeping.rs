@@ -236,14 +236,37 @@ async fn a_gateway_that_is_cut_off_from_the_verifiers_holds_up_no_other() {
     assert!(first_answer(&healthy, "file").await.is_some());
 }
 
+async fn write_only_client(rig: &Rig) -> S3 {
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let scope = Scope { access: Access::WriteOnly, bucket: None, ..Scope::default() };
+    let key = Tenants::edit(&config(rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let credentials = Credentials::new(&key.id, key.secret.expose());
+    S3::new(&rig.s3_endpoint(0), credentials).unwrap()
+}
+
+#[tokio::test]
+async fn a_write_only_key_s_repeat_replaces_no_file_whose_nodes_are_only_stalled() {
+    let mut setup = three_nodes();
+    // No challenge is missed within the stall.
+    (setup.profile.deadline_ms, setup.profile.window_slots) = (30_000, 600);
+    setup.profile.grace_ms = 90_000;
+    let (rig, bytes) = (setup.start().await, random_bytes(1000));
+    let instrument = write_only_client(&rig).await;
+    instrument.put(BUCKET, "file", bytes.clone()).await.unwrap();
+    rig.nodes().iter().for_each(rig::Process::pause);
+    let is_saving = async || rig.gateways()[0].metric("writes_in_flight").await > 0.0;
+    tokio::select! {
+        repeat = instrument.put(BUCKET, "file", bytes) => {
+            assert_refused(repeat, (503, "ServiceUnavailable"));
+        }
+        () = wait_for("an answer", is_saving) => panic!("the file is being saved again"),
+    }
+}
+
 #[tokio::test]
 async fn a_write_only_key_saves_a_lost_file_again_but_not_one_that_is_kept() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
-    rig.s3().ensure_bucket(BUCKET).await.unwrap();
-    let scope = Scope { access: Access::WriteOnly, bucket: None, ..Scope::default() };
-    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
-    let credentials = Credentials::new(&key.id, key.secret.expose());
-    let instrument = S3::new(&rig.s3_endpoint(0), credentials).unwrap();
+    let instrument = write_only_client(&rig).await;
     let send = async || instrument.put(BUCKET, "file", bytes.clone()).await.is_ok();
     assert!(send().await && send().await);
     assert_eq!(usage(&rig).versions, 1);

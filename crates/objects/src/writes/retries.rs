@@ -86,14 +86,23 @@ impl Writes {
             return Ok(None);
         }
         let receipt = self.catalogue.receipt(newest.claim).await?;
-        Ok((!self.is_sound(&receipt).await?).then_some(newest.id))
+        if !self.is_kept(&receipt).await? {
+            return Ok(Some(newest.id));
+        }
+        // Its nodes may only be stalled. If they have lost it, the ledger will soon show that.
+        let unsure = || Failure::Network("this file's nodes do not answer now; try again".into());
+        self.can_read(&receipt).await.then_some(None).ok_or_else(unsure)
     }
 
     /// Whether the ledger has a saved file, and its nodes can give it back.
     pub(super) async fn is_sound(&self, receipt: &Receipt) -> Result<bool, Failure> {
+        Ok(self.is_kept(receipt).await? && self.can_read(receipt).await)
+    }
+
+    async fn is_kept(&self, receipt: &Receipt) -> Result<bool, Failure> {
         let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
         match Box::pin(health.is_kept(&Footprint::of(receipt))).await {
-            Ok(true) | Err(HealthError::NotProving(_)) => Ok(self.can_read(receipt).await),
+            Ok(true) | Err(HealthError::NotProving(_)) => Ok(true),
             Ok(false) | Err(HealthError::Unlisted(_)) => Ok(false),
             Err(unknown) => Err(Failure::Network(unknown.to_string())),
         }
