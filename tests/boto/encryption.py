@@ -31,6 +31,19 @@ def for_source(key: dict[str, Any]) -> dict[str, Any]:
 
 
 class Encryption(Lab):
+    def test_only_the_key_shows_a_checksum_in_the_metadata(self) -> None:
+        metadata = {"md5chksum": b64(os.urandom(16)), "colour": b64(os.urandom(16))}
+        self.put("f", DATA, Metadata=metadata, **OURS)
+        self.call("copy_object", "copy", CopySource=f"{self.bucket}/f", **for_source(OURS), **OTHER)
+        upload = {"UploadId": self.call("create_multipart_upload", "parts", Metadata=metadata, **OURS)["UploadId"]}
+        part = {"PartNumber": 1, "ETag": self.call("upload_part", "parts", PartNumber=1, **upload, **OURS)["ETag"]}
+        self.call("complete_multipart_upload", "parts", MultipartUpload={"Parts": [part]}, **upload)
+        for name, key in [("f", OURS), ("copy", OTHER), ("parts", OURS)]:
+            self.assertEqual(self.call("head_object", name, **key)["Metadata"], metadata)
+        # PostgreSQL's files are out of reach here.
+        if stored := b"".join(it.read_bytes() for it in Path(os.environ["SPOOL"]).parent.glob("catalogue.sqlite*")):
+            self.assertEqual([value.encode() in stored for value in metadata.values()], [False, True])
+
     def test_only_the_key_opens_a_file_or_shows_its_checksum(self) -> None:
         saved = self.put("f", DATA, **OURS)
         self.assertEqual(saved["SSECustomerKeyMD5"], OURS["SSECustomerKeyMD5"])

@@ -76,13 +76,13 @@ impl CustomerKey {
         first_half(self.derive("check ", &salt))
     }
 
-    fn derive(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
+    pub(crate) fn derive(&self, purpose: &str, context: &[u8]) -> [u8; 32] {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &self.0);
         let tag = hmac::sign(&key, &[purpose.as_bytes(), context].concat());
         tag.as_ref().try_into().expect("SHA-256 gives 32 bytes")
     }
 
-    fn apply(&self, salt: [u8; 16], offset_bytes: u64, bytes: &mut [u8]) {
+    pub(crate) fn apply(&self, salt: [u8; 16], offset_bytes: u64, bytes: &mut [u8]) {
         let key = UnboundCipherKey::new(&AES_256, &self.derive("data ", &salt));
         let key = key.and_then(EncryptingKey::ctr).expect("AES-256 takes 32 bytes");
         let from_block = |block: u64, bytes: &mut [u8]| {
@@ -158,7 +158,7 @@ pub fn encrypted_parts(label: &Label) -> Vec<EncryptedPart> {
     }
 }
 
-fn first_half(bytes: [u8; 32]) -> [u8; 16] {
+pub(crate) fn first_half(bytes: [u8; 32]) -> [u8; 16] {
     std::array::from_fn(|index| bytes[index])
 }
 

@@ -6,6 +6,7 @@ pub mod checksum;
 mod encoding;
 pub mod encryption;
 mod entry;
+mod hidden;
 pub mod lock;
 pub mod names;
 pub mod schedule;

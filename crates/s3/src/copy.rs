@@ -131,6 +131,7 @@ impl Api {
             .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument, "{name} is not an ETag")));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let is_conditional = condition.is_some();
+        key.as_ref().inspect(|key| key.hide(&mut file.headers, &name));
         key.inspect(|key| key.mask_all(&mut file));
         let write =
             Write { content, condition, basis, ..Write::bare(name.clone(), Kind::File(file)) };

@@ -28,7 +28,8 @@ impl Api {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<CreateMultipartUploadOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        let (scheme, headers) = (scheme(&request.input)?, headers::to_keep(&request.extensions)?);
+        let (scheme, mut headers) =
+            (scheme(&request.input)?, headers::to_keep(&request.extensions)?);
         let tags = tags::from_header(&request.headers)?;
         let depositor = Caller::of(&request.extensions)?.depositor();
         // It is told now, and not once it has sent all the parts.
@@ -37,7 +38,8 @@ impl Api {
         }
         let lock = locks::from_headers(&request.headers)?;
         self.check_lock(&name.bucket, lock).await?;
-        let encryption = encryption::key_of(&request)?.map(|key| key.new_part());
+        let key = encryption::key_of(&request)?.inspect(|key| key.hide(&mut headers, &name));
+        let encryption = key.map(|key| key.new_part());
         let plan = Plan {
             headers,
             scheme,

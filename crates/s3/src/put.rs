@@ -89,6 +89,7 @@ impl Api {
             lock,
             encryption: encryption.into_iter().collect(),
         };
+        key.as_ref().inspect(|key| key.hide(&mut file.headers, &name));
         key.inspect(|key| key.mask_all(&mut file));
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let began_ms = Some(Visit::of(&request.extensions)?.arrived.as_millisecond());

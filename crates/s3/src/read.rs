@@ -254,6 +254,7 @@ impl Found {
     pub(crate) fn open(mut self, key: Option<CustomerKey>) -> S3Result<Self> {
         encryption::check(key.as_ref(), self.file.encryption.first())?;
         key.as_ref().inspect(|key| key.mask_all(&mut self.file));
+        key.as_ref().inspect(|key| key.reveal(&mut self.file.headers));
         Ok(Self { key, ..self })
     }
 
