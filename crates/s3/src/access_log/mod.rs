@@ -13,7 +13,7 @@ use std::collections::HashMap;
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -232,8 +232,11 @@ impl OpenFile {
         Ok(Self { file: Arc::new(file), start_s, size_bytes: 0, is_torn: false })
     }
 
+    /// Any gateway may have pruned it.
     fn has_room(&self, now_s: i64) -> bool {
-        now_s < self.start_s + FILE_SPAN_S && self.size_bytes < FILE_BYTES
+        now_s < self.start_s + FILE_SPAN_S
+            && self.size_bytes < FILE_BYTES
+            && self.file.metadata().is_ok_and(|it| it.nlink() > 0)
     }
 
     fn append(&mut self, lines: &[u8]) -> io::Result<()> {

@@ -42,12 +42,9 @@ pub(super) fn prune(folder: &Path, max_bytes: u64, now_s: i64) -> io::Result<()>
         tenants.push(keys.into_values().collect());
     }
     let size = |keys: &[KeyLog]| keys.iter().map(|log| log.size_bytes).sum::<u64>();
-    // A key's newest file may still be open.
-    let can_shrink = |log: &KeyLog| log.files.len() > 1;
     while tenants.iter().map(|keys| size(keys)).sum::<u64>() > max_bytes {
-        let candidates = tenants.iter_mut().filter(|keys| keys.iter().any(can_shrink));
-        let keys = candidates.max_by_key(|keys| size(keys)).into_iter().flatten();
-        let busiest = keys.filter(|log| can_shrink(log)).max_by_key(|log| log.size_bytes);
+        let keys = tenants.iter_mut().max_by_key(|keys| size(keys)).into_iter().flatten();
+        let busiest = keys.max_by_key(|log| log.size_bytes);
         let Some(KeyLog { size_bytes, files }) = busiest else { break };
         if let Some(oldest) = files.pop() {
             remove(&oldest)?;
@@ -85,6 +82,20 @@ pub(super) fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tenant_with_many_keys_takes_no_room_from_a_quiet_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let [quiet, busy] = ["quiet", "busy"].map(|tenant| folder.path().join(tenant));
+        for (tenant, files, keys) in [(&quiet, 2, 1), (&busy, 10, 10)] {
+            fs::create_dir(tenant).unwrap();
+            for at in 0..files {
+                fs::write(tenant.join(format!("{at}-{}-0.jsonl", at % keys)), [0; 100]).unwrap();
+            }
+        }
+        prune(folder.path(), 700, 20).unwrap();
+        assert_eq!([quiet, busy].map(|tenant| files_in(&tenant).unwrap().len()), [2, 5]);
+    }
 
     #[test]
     fn a_busy_key_loses_its_own_history_and_nobody_keeps_any_beyond_a_year() {
