@@ -48,15 +48,19 @@ pub(super) struct Backlogs {
 
 #[derive(Default)]
 struct State {
-    /// One for each tenant, which the gateway's configuration bounds.
-    queues: HashMap<String, Queue>,
+    /// Two for each tenant, which the gateway's configuration bounds.
+    queues: HashMap<Senders, Queue>,
     /// How many bytes had been saved, and when. Only the first is older than [`MEASURED_OVER`].
     samples: VecDeque<(Instant, u64)>,
     short_of_pads_at: Option<Instant>,
     arrivals: u64,
 }
 
-/// One tenant's puts, from their headers to their receipts.
+/// A tenant, and whether its keys with limits are meant. Those have a queue apart, so that they cannot
+/// shut out its owner. They share it, so that a tenant gains nothing by issuing more.
+type Senders = (String, bool);
+
+/// Some senders' puts, from their headers to their receipts.
 #[derive(Default)]
 struct Queue {
     uploads: usize,
@@ -74,7 +78,7 @@ struct Queue {
 /// Dropping it leaves the queue.
 pub(super) struct Queued {
     state: Arc<Mutex<State>>,
-    tenant: String,
+    senders: Senders,
     arrival: u64,
     size_bytes: u64,
     waits_since: Option<Instant>,
@@ -95,17 +99,17 @@ impl Backlogs {
     /// A put of a name that `is_in_flight` is never refused, since it probably joins that write.
     pub(super) fn join(
         &self,
-        (name, size_bytes): (&Name, u64),
+        (name, size_bytes, is_limited): (&Name, u64, bool),
         is_in_flight: bool,
         network: Throughput,
         now: Instant,
     ) -> Result<Queued, Failure> {
-        let (state, tenant) = (&mut *lock(&self.state), &name.bucket.tenant);
+        let (state, senders) = (&mut *lock(&self.state), (name.bucket.tenant.clone(), is_limited));
         let (size_bytes, name) =
             (size_bytes + OVERHEAD_BYTES, state.queues.hasher().hash_one(name));
         state.sample(network, now);
         let is_sealing = state.short_of_pads_at.is_some_and(|at| now < at + MEASURED_OVER);
-        let is_excess = state.queues.get(tenant).is_some_and(|queue| {
+        let is_excess = state.queues.get(&senders).is_some_and(|queue| {
             let is_full = is_sealing || queue.size_bytes > self.busy_bytes;
             ((is_full && queue.is_overloading(now)) || queue.uploads >= MAX_BURST_UPLOADS)
                 && queue.size_bytes >= MIN_QUEUE_BYTES
@@ -113,7 +117,7 @@ impl Backlogs {
                 && !is_in_flight
                 && !queue.has_a_place_for_retry(name)
         });
-        let queue = state.queues.entry(tenant.clone()).or_default();
+        let queue = state.queues.entry(senders.clone()).or_default();
         if is_excess {
             queue.refused_at = Some(now);
             queue.refused.truncate(STOCK_UPLOADS);
@@ -124,10 +128,10 @@ impl Backlogs {
         let is_of_a_flood = queue.uploads >= STOCK_UPLOADS;
         queue.add(size_bytes, now);
         state.arrivals += 1;
-        let (arrival, state, tenant) = (state.arrivals, self.state.clone(), tenant.clone());
+        let (arrival, state) = (state.arrivals, self.state.clone());
         Ok(Queued {
             state,
-            tenant,
+            senders,
             arrival,
             size_bytes,
             waits_since: None,
@@ -208,7 +212,7 @@ impl Queued {
     }
 
     fn change(&self, change: impl FnOnce(&mut Queue)) {
-        lock(&self.state).queues.get_mut(&self.tenant).map(change);
+        lock(&self.state).queues.get_mut(&self.senders).map(change);
     }
 }
 
@@ -240,7 +244,7 @@ mod tests {
         now: Instant,
     ) -> Result<Queued, Failure> {
         let name = Bucket { tenant: tenant.into(), name: "runs".into() }.key(key.to_string());
-        let mut queued = backlogs.join((&name, MB - OVERHEAD_BYTES), false, network, now)?;
+        let mut queued = backlogs.join((&name, MB - OVERHEAD_BYTES, false), false, network, now)?;
         queued.begin_waiting(now);
         Ok(queued)
     }
@@ -293,6 +297,16 @@ mod tests {
         let later = now + RISE_INTERVAL;
         let tries = [300, 300, 301, 301].map(|key| put(key, later));
         assert_eq!(tries.map(|it| it.is_ok_and(|it| it.is_patient)), [false, true, false, false]);
+    }
+
+    #[test]
+    fn a_limited_key_s_stalled_puts_do_not_shut_out_its_owner() {
+        let (backlogs, now) = (Backlogs::new(0), Instant::now());
+        let network = Throughput { saved_bytes: 0, is_short_of_pads: false };
+        let name = Bucket { tenant: "lab".into(), name: "runs".into() }.key("key");
+        let put = |is_limited, at| backlogs.join((&name, 100, is_limited), false, network, at);
+        let _stalled = Vec::from_iter((0..MAX_BURST_UPLOADS).map(|_| put(true, now).unwrap()));
+        assert_eq!([true, false].map(|it| put(it, now + RISE_INTERVAL).is_ok()), [false, true]);
     }
 
     #[test]
