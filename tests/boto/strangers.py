@@ -4,7 +4,8 @@ import os
 import re
 from pathlib import Path
 
-from lab import Lab, send, signed
+from lab import MIB, Lab, send, signed
+from overreach import begin
 
 PROCESS = Path("/proc", os.environ["GATEWAY"])
 
@@ -45,3 +46,8 @@ class Strangers(Lab):
         for status, origin, asked in [(400, "a", "a," * 25000), (200, "a" * 30000, ("a" * 400 + ",") * 64)]:
             headers = {"Origin": origin, "Access-Control-Request-Method": "GET", "Access-Control-Request-Headers": asked}
             self.assert_cheap(status, "OPTIONS", f"/{self.bucket}/f", headers)
+
+    def test_a_refused_upload_is_not_reset_while_it_is_being_sent(self) -> None:
+        with begin("PUT", f"/{self.bucket}/f", [("Content-Length", str(8 * MIB))]) as connection:
+            self.assertEqual(connection.recv(12), b"HTTP/1.1 403")
+            connection.sendall(bytes(8 * MIB))

@@ -26,7 +26,7 @@ use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 use tenants::Roster;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -60,6 +60,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A download that is cut off can be taken up again, so none holds up a stop for long.
 const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
+/// How long the rest of a refused body is discarded for. Closing with it unread resets the connection,
+/// which a proxy takes for a failure of the gateway.
+const LINGER: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 type Admitted<'a> = (&'a (Api, S3Service), Option<Pass>, Option<LeaseQuestion<'a>>);
@@ -158,7 +161,7 @@ impl Server {
 
     async fn converse(
         self: &Arc<Self>,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
         from: IpAddr,
         pace: &Arc<Pace>,
     ) {
@@ -167,16 +170,20 @@ impl Server {
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
         http.max_headers(client::s3::MAX_HEADERS);
-        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
-        let ended = tokio::select! {
-            ended = &mut connection => ended,
-            () = pass.until_shut() => {
-                connection.as_mut().graceful_shutdown();
-                connection.await
+        let ended = {
+            let mut connection = pin!(http.serve_connection(TokioIo::new(&mut stream), service));
+            tokio::select! {
+                ended = &mut connection => ended,
+                () = pass.until_shut() => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
             }
         };
-        if let Err(error) = ended {
-            tracing::debug!(%error, "connection ended");
+        drop(pass);
+        match ended {
+            Ok(()) => _ = timeout(LINGER, copy(&mut stream, &mut sink())).await,
+            Err(error) => tracing::debug!(%error, "connection ended"),
         }
     }
 
