@@ -248,8 +248,8 @@ async fn write_only_client(rig: &Rig) -> S3 {
 async fn a_write_only_key_s_repeat_replaces_no_file_whose_nodes_are_only_stalled() {
     let mut setup = three_nodes();
     // No challenge is missed within the stall.
-    (setup.profile.deadline_ms, setup.profile.window_slots) = (30_000, 600);
-    setup.profile.grace_ms = 90_000;
+    (setup.profile.deadline_ms, setup.profile.window_slots) = (8000, 60);
+    setup.profile.grace_ms = 24_000;
     let (rig, bytes) = (setup.start().await, random_bytes(1000));
     let instrument = write_only_client(&rig).await;
     instrument.put(BUCKET, "file", bytes.clone()).await.unwrap();
