@@ -10,7 +10,7 @@ use futures::future::join_all;
 use protocol::calls::question::Now;
 use protocol::calls::witness::LogMark;
 use protocol::{Committee, SecretKey, Signed};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::backups::hurry_checkpoints;
 use crate::damage::three_nodes;
@@ -145,6 +145,38 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
     fs::remove_file(verifier.file("secrets/nodes.json")).unwrap();
     start_with(verifier, rig.path("devnet/network.json")).await;
     wait_for("it to stop again", async || stops(verifier) > before).await;
+}
+
+#[tokio::test]
+async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_outgrown_it() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
+    join_all(nodes.iter().map(Process::kill)).await;
+    let marks = nodes.iter().flat_map(|node| marks_of(&rig, node));
+    let beyond_the_log = marks.map(|mark| mark.statement.height).max().unwrap() as f64 + 100.0;
+    verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
+    hurry_checkpoints(&rig, |_| ()).await;
+    for verifier in &verifiers {
+        let is_beyond =
+            async || verifier.metric("verifier_checkpoint_height").await > beyond_the_log;
+        wait_for("a checkpoint of the fork", is_beyond).await;
+    }
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap(&rig, &["secrets"], "fork", "latest");
+    let (first, fork) = (&verifiers[0], rig.path("fork"));
+    Ran::of(rig.command("cp").arg("-a").args([&first.data_dir, &fork])).await.ok();
+    join_all(rig.processes().iter().map(Process::restart)).await;
+    acknowledged.assert_it_stands(&rig).await;
+
+    let is_past = async || first.metric("verifier_height").await > beyond_the_log + 512.0;
+    wait_for("the log to pass the fork's checkpoint", is_past).await;
+    first.kill().await;
+    fs::remove_dir_all(&first.data_dir).unwrap();
+    fs::rename(fork, &first.data_dir).unwrap();
+    first.restart().await;
+    wait_until_it_answers(&rig, first).await;
+    assert_eq!(first.log().matches("is not on the log").count(), 2);
 }
 
 #[tokio::test]

@@ -41,6 +41,7 @@ mod links;
 mod membership;
 mod message;
 mod peers;
+mod placement;
 mod pool;
 mod proposal;
 mod proposer;
@@ -63,6 +64,7 @@ pub use ceremony::{ceremony, ceremony_held};
 pub use config::{Config, Member, Timing};
 pub use error::{Error, Refused};
 pub use handle::{Handle, Status, start};
+pub use placement::{Placement, placement};
 pub use pool::Class;
 pub use secrets::create_secrets_dir;
 

@@ -150,7 +150,7 @@ fn contents(backup: &Checkpoint) -> Contents {
         window: ledger.time().window,
         sectors: ledger.answer(&GetStatus).map_or(0, |status| status.sectors),
         epoch: ledger.committee().epoch,
-        digest: Digest::of(&codec::encode(&backup.summary())),
+        digest: backup.summary().digest(),
     }
 }
 

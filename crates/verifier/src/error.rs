@@ -44,6 +44,13 @@ pub enum Error {
          by receipt or through a read-only gateway, and save them to a new network"
     )]
     Forked(u64),
+    /// The checkpoint of f+1 others is not on our log.
+    #[error(
+        "the ledger has forked: other verifiers have another block {0} than this one, whose \
+         `secrets_dir` is unchanged. Stop all verifiers and bring back their latest `secrets_dir`: \
+         see docs/operations/deploy.md"
+    )]
+    PeersForked(u64),
     /// The ledger has gone on without votes in lanes that a quorum may have given.
     #[error(
         "a witness shows that this verifier has lost votes in lanes, and too few others answer. If \

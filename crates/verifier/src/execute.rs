@@ -9,8 +9,8 @@ use consensus::{Anchor, Block, Blocks, Handle};
 use daemon::blocking;
 use futures::FutureExt;
 use ledger::{Applied, Ledger, Precheck};
+use protocol::Committee;
 use protocol::calls::question::Now;
-use protocol::{Committee, NetworkKey};
 use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -19,13 +19,13 @@ use crate::config::members;
 use crate::publish::{Due, Publisher};
 use crate::retention::Retention;
 use crate::shared::Shared;
+use crate::starting_point::starting_point;
 use crate::state::{Checkpoint, Recovery, Store};
 use crate::{Config, Error, witnesses};
 
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_TIMEOUT: Duration = Duration::from_secs(30);
-const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
 /// A finished ceremony answers from disk. A founder who has lost its secrets would wait for ever.
 pub(crate) const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long we stand still before we look for a checkpoint on another chain, and again before we take it.
@@ -80,12 +80,9 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     let began = Instant::now();
     let mut retention = Retention::open(config, &shared.metrics).await?;
     let ((store, ledger, anchor, saved), ()) = tokio::try_join!(
-        starting_point(shared, config, &retention, at_least),
+        starting_point(shared, config, &mut retention, at_least),
         witnesses::consult(shared).map(Ok),
     )?;
-    if NetworkKey::from(anchor.sharing().public()) != ledger.genesis().key {
-        return Err(Error::WrongNetwork);
-    }
     retention.resume_from(saved.as_ref(), shared.watermark.height()).await?;
     shared.metrics.time("recover", began);
     tracing::info!(height = ledger.height(), took = ?began.elapsed(), "resuming");
@@ -152,41 +149,6 @@ async fn until_stranded(shared: &Shared, config: &Config, executed: &watch::Send
         if std::mem::replace(&mut was_stranded, is_stranded) && is_stranded {
             return;
         }
-    }
-}
-
-/// A checkpoint, ours or the others', or else our local backup. While there is none, a founder replays
-/// from the genesis, and the watermark keeps it from answering if the blocks are gone too.
-async fn starting_point(
-    shared: &Shared,
-    config: &Config,
-    retention: &Retention,
-    at_least: u64,
-) -> Result<(Store, Ledger, Anchor, Option<Arc<Checkpoint>>), Error> {
-    let (genesis, key) = (shared.network.genesis(), shared.network.key());
-    let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
-    let is_founder = genesis.committee.seat_of(&key.public()).is_some();
-    loop {
-        let (store, found) = match recovery.run(at_least).await? {
-            (store, None) => retention.install_local_backup(store, genesis, at_least).await?,
-            found => found,
-        };
-        if let Some(checkpoint) = found.map(Arc::new) {
-            let anchor = codec::decode(&checkpoint.anchor).map_err(|_| Error::WrongNetwork)?;
-            shared.shelf.add(checkpoint.clone());
-            return Ok((store, checkpoint.ledger.clone(), anchor, Some(checkpoint)));
-        }
-        if is_founder && at_least == 0 {
-            let founding = config.consensus(key, &genesis.committee.verifiers);
-            if let Ok(anchor) = timeout(CEREMONY_TIMEOUT, consensus::ceremony(&founding)).await {
-                return Ok((store, Ledger::new(genesis.clone()), anchor?, None));
-            }
-        }
-        shared.has_lost_history.store(shared.watermark.get().is_some(), Ordering::Relaxed);
-        tracing::info!(
-            "waiting for a checkpoint: f+1 verifiers must be up, and have named this one"
-        );
-        sleep(RECOVERY_PAUSE).await;
     }
 }
 

@@ -24,6 +24,7 @@ pub mod rounds;
 mod run;
 mod serve;
 mod shared;
+mod starting_point;
 pub mod state;
 mod upgrade;
 mod votes;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use crate::metrics::Metrics;
-use crate::state::{Checkpoint, Digest, Loaded, Store};
+use crate::state::{Checkpoint, Digest, Loaded, Store, StoreError};
 use crate::{Config, Error};
 
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
@@ -92,6 +92,26 @@ impl Retention {
                 tracing::error!(folder = ?this.local_folder(), "the local backup is damaged");
                 Ok((store, None))
             }
+        })
+        .await
+    }
+
+    /// Whether this checkpoint is the local backup, or the operator's last.
+    pub(crate) async fn has_backed_up(&mut self, checkpoint: &Checkpoint) -> Result<bool, Error> {
+        let digest = Some(checkpoint.summary().digest());
+        self.on_disk(move |this| {
+            let last = this.last_backup().map(|last| last.digest);
+            Ok(digest == last || digest == this.local_backup()?.digest())
+        })
+        .await
+    }
+
+    /// Gives up a local backup that is not on the log.
+    pub(crate) async fn set_local_backup_aside(&mut self) -> Result<(), Error> {
+        self.on_disk(|this| {
+            this.local_backup()?.start_afresh(StoreError::OffLog)?;
+            this.local_height = 0;
+            Ok(())
         })
         .await
     }
@@ -185,8 +205,12 @@ impl Retention {
     }
 
     /// A record that cannot be read counts as none, so that every block is kept.
+    fn last_backup(&self) -> Option<LastBackup> {
+        LastBackup::read(&self.config.secrets_dir).ok().flatten()
+    }
+
     fn last_backup_height(&self) -> u64 {
-        LastBackup::read(&self.config.secrets_dir).ok().flatten().map_or(0, |last| last.height)
+        self.last_backup().map_or(0, |last| last.height)
     }
 
     fn report(&self) {

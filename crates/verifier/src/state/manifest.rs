@@ -43,6 +43,12 @@ pub struct Summary {
     pub buckets: Vec<Digest>,
 }
 
+impl Summary {
+    pub(crate) fn digest(&self) -> Digest {
+        Digest::of(&codec::encode(self))
+    }
+}
+
 impl Default for Manifest {
     fn default() -> Self {
         Self(vec![Arc::default(); 1 << u8::BITS])

@@ -44,6 +44,9 @@ pub enum StoreError {
     /// `data_dir` has been put back to what it was before an upgrade.
     #[error("the checkpoint is from before this verifier's upgrade")]
     Outdated,
+    /// It is from a fork, or `secrets_dir` has been put back to a time before it.
+    #[error("the checkpoint is not on the log in `secrets_dir`")]
+    OffLog,
     /// Every byte is as it was written, but by a build with other records or other rules.
     #[error(
         "the checkpoint is intact, but this build cannot read it ({0}). It has been left as it \
@@ -61,7 +64,7 @@ impl StoreError {
                 error.sqlite_error_code(),
                 Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | SystemIoFailure)
             ),
-            Self::Unreliable | Self::Outdated => true,
+            Self::Unreliable | Self::Outdated | Self::OffLog => true,
             Self::Move(_) | Self::Incompatible(_) => false,
         }
     }
@@ -81,6 +84,7 @@ pub struct Store {
     database: Connection,
     /// Whether the pages were found not to match their digest.
     is_damaged: Cell<bool>,
+    was_fetched: bool,
 }
 
 impl Store {
@@ -93,7 +97,7 @@ impl Store {
     }
 
     /// Sets the file aside because of this error, and starts an empty one.
-    pub(super) fn start_afresh(self, error: StoreError) -> Result<Self, StoreError> {
+    pub(crate) fn start_afresh(self, error: StoreError) -> Result<Self, StoreError> {
         drop(self.database);
         Self::replace(&self.folder, error)
     }
@@ -110,7 +114,16 @@ impl Store {
     fn connect(folder: &Path) -> Result<Self, StoreError> {
         let database = Connection::open(folder.join(FILE))?;
         database.execute_batch(SCHEMA)?;
-        Ok(Self { folder: folder.into(), database, is_damaged: false.into() })
+        Ok(Self::new(folder.into(), database))
+    }
+
+    fn new(folder: PathBuf, database: Connection) -> Self {
+        Self { folder, database, is_damaged: false.into(), was_fetched: false }
+    }
+
+    /// Whether f+1 verifiers have vouched for its checkpoint since it was opened.
+    pub(crate) fn was_fetched(&self) -> bool {
+        self.was_fetched
     }
 
     /// Closes the store, and turns it into a self-contained file that needs no write access to read.
@@ -123,13 +136,23 @@ impl Store {
     /// Reads a file that [`Self::export`] made, and never changes it.
     pub(crate) fn import(file: &Path, genesis: &Genesis) -> Result<Loaded, StoreError> {
         let database = Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        Self { folder: PathBuf::new(), database, is_damaged: false.into() }.load(genesis)
+        Self::new(PathBuf::new(), database).load(genesis)
     }
 
     /// The height that the checkpoint claims to have, unchecked.
     pub fn height(&self) -> Option<u64> {
         let read = |row: &Row| row.get::<_, i64>(0);
         self.database.query_row("SELECT height FROM seal", [], read).ok()?.try_into().ok()
+    }
+
+    /// The digest that the checkpoint claims to have, unchecked.
+    pub(crate) fn digest(&self) -> Option<Digest> {
+        self.database.query_row("SELECT digest FROM seal", [], |row| row.get(0)).ok().map(Digest)
+    }
+
+    /// Reads every page, and fails unless they make up the checkpoint that was written.
+    pub(crate) fn verify(&self) -> Result<(), StoreError> {
+        self.check(&self.manifest()?)?.map(drop).ok_or(StoreError::Unreliable)
     }
 
     pub(super) fn has_page(&self, id: PageId) -> bool {
@@ -161,7 +184,7 @@ impl Store {
         };
         let query = "SELECT height, anchor, digest FROM seal";
         match self.database.query_row(query, [], read).optional()? {
-            Some(Some((summary, digest))) if digest_of(&summary) == digest => {
+            Some(Some((summary, digest))) if summary.digest() == digest => {
                 return Ok(Some(summary.anchor));
             }
             Some(Some(_)) => self.is_damaged.set(true),
@@ -249,7 +272,9 @@ impl Store {
     pub(super) fn finish(&mut self, summary: &Summary) -> Result<(), StoreError> {
         let transaction = self.begin()?;
         write_seal(&transaction, summary)?;
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        self.was_fetched = true;
+        Ok(())
     }
 }
 
@@ -297,11 +322,7 @@ fn write_pages(
 }
 
 fn write_seal(transaction: &Transaction, summary: &Summary) -> rusqlite::Result<()> {
-    let row = params![summary.height as i64, &summary.anchor[..], digest_of(summary).0];
+    let row = params![summary.height as i64, &summary.anchor[..], summary.digest().0];
     transaction.execute("DELETE FROM seal", [])?;
     transaction.execute("INSERT INTO seal VALUES (?, ?, ?)", row).map(drop)
-}
-
-fn digest_of(summary: &Summary) -> Digest {
-    Digest::of(&codec::encode(summary))
 }
