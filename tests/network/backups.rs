@@ -101,6 +101,41 @@ async fn a_restore_brings_back_all_that_happened_since_the_backup() {
 }
 
 #[tokio::test]
+async fn a_local_backup_that_has_rotted_is_replaced_before_it_is_needed() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let verifiers = rig.verifiers();
+    rig.save("file", &bytes).await;
+    hurry_checkpoints(&rig, |config| config.keep_blocks = Some(0)).await;
+    let is_past_a_checkpoint = async || verifiers[0].metric("verifier_height").await > 300.0;
+    wait_for("a checkpoint", is_past_a_checkpoint).await;
+    back_up(&rig).await;
+    wait_until_first_blocks_are_gone(&rig).await;
+
+    let height = verifiers[0].metric("verifier_height").await;
+    join_all(verifiers.iter().map(Process::stop)).await;
+    for verifier in &verifiers {
+        let file = verifier.file("secrets/backup/checkpoint.sqlite");
+        let mut pages = fs::read(&file).unwrap();
+        for at in memchr::memmem::find_iter(&pages.clone(), &rig.nodes()[0].id.0) {
+            pages[at] ^= 1;
+        }
+        fs::write(file, pages).unwrap();
+    }
+    join_all(verifiers.iter().map(Process::restart)).await;
+    for verifier in &verifiers {
+        let has_run = async || verifier.metric("verifier_checkpoint_height").await > height + 300.0;
+        wait_for("two more checkpoints", has_run).await;
+    }
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    verifiers.iter().for_each(Process::empty_data_dir);
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.read("file").await.unwrap(), bytes);
+}
+
+#[tokio::test]
 async fn only_the_last_backup_is_restored_and_a_refusal_changes_nothing() {
     let rig = three_nodes().start().await;
     let verifier = &rig.verifiers()[0];

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use daemon::{FileError, blocking};
 use prometheus_client::metrics::gauge::Gauge;
@@ -24,6 +25,8 @@ use crate::{Config, Error};
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
 /// Eight times what that many blocks take at full size. A liar can fill blocks with junk.
 const DEFAULT_MAX_LOG_MB: u64 = 4096;
+/// After a check of the local backup, the next waits so many times as long as it took.
+const CHECK_PAUSE_FACTOR: u32 = 100;
 const LOCAL_BACKUP_FOLDER: &str = "backup";
 const LAST_BACKUP_FILE: &str = "last-backup.json";
 const LOG_START_FILE: &str = "log-start.json";
@@ -50,6 +53,8 @@ pub(crate) struct Retention {
     config: Config,
     /// The local backup's height, or 0 for the genesis.
     local_height: u64,
+    /// When the local backup is next read back.
+    check_at: Instant,
     /// The committee of the last checkpoint.
     epoch: u32,
     log_bytes: Gauge,
@@ -61,6 +66,7 @@ impl Retention {
         let mut retention = Self {
             config: config.clone(),
             local_height: 0,
+            check_at: Instant::now(),
             epoch: 0,
             log_bytes: metrics.log_bytes.clone(),
             needs_backup: metrics.needs_backup.clone(),
@@ -152,10 +158,13 @@ impl Retention {
             let (height, epoch) = (checkpoint.ledger.height(), checkpoint.ledger.committee().epoch);
             let max_mb = this.config.max_log_mb.unwrap_or(DEFAULT_MAX_LOG_MB);
             let is_full = size_bytes(&this.config.blocks_dir()) > max_mb.saturating_mul(1_000_000);
+            if Instant::now() >= this.check_at {
+                this.check_local_backup()?;
+            }
             if is_full {
                 this.start_log_at(&checkpoint)?;
                 tracing::warn!(height, "the log is full, so it now starts at a local backup");
-            } else if epoch != this.epoch || this.local_height < this.last_backup_height() {
+            } else if epoch != this.epoch || this.lacks_local_backup() {
                 this.back_up(&checkpoint)?;
             }
             this.epoch = epoch;
@@ -189,9 +198,34 @@ impl Retention {
         let Checkpoint { ledger, anchor, .. } = checkpoint;
         if ledger.height() > self.local_height {
             self.local_backup()?.save(ledger.clone(), anchor.clone(), None)?;
+            self.local_backup()?.verify()?;
             self.local_height = ledger.height();
         }
         Ok(())
+    }
+
+    /// Sets the local backup aside unless it is whole, so that a new one is due.
+    fn check_local_backup(&mut self) -> Result<(), Error> {
+        let (began, backup) = (Instant::now(), self.local_backup()?);
+        if self.local_height > 0
+            && let Err(error) = backup.verify()
+        {
+            tracing::error!(folder = ?self.local_folder(), "the local backup is damaged");
+            backup.start_afresh(error)?;
+            self.local_height = 0;
+        }
+        self.check_at = Instant::now() + began.elapsed() * CHECK_PAUSE_FACTOR;
+        Ok(())
+    }
+
+    /// Whether blocks after the local backup may be missing, or are to be deleted.
+    fn lacks_local_backup(&self) -> bool {
+        let start = self.log_start().unwrap_or(1).max(self.last_backup_height());
+        self.local_height < start
+    }
+
+    fn log_start(&self) -> Result<u64, FileError> {
+        Ok(read_json(&self.config.secrets_dir.join(LOG_START_FILE))?.unwrap_or(0))
     }
 
     fn local_folder(&self) -> PathBuf {
@@ -214,8 +248,7 @@ impl Retention {
     }
 
     fn report(&self) {
-        let log_start = read_json::<u64>(&self.config.secrets_dir.join(LOG_START_FILE));
-        let reaches_backup = log_start.is_ok_and(|it| it.unwrap_or(0) <= self.last_backup_height());
+        let reaches_backup = self.log_start().is_ok_and(|it| it <= self.last_backup_height());
         self.needs_backup.set((!reaches_backup).into());
         self.log_bytes.set(size_bytes(&self.config.blocks_dir()) as i64);
     }
