@@ -9,7 +9,7 @@ use client::{LogWitness, NoAnswer};
 use futures::future::join_all;
 use protocol::calls::question::Now;
 use protocol::calls::witness::LogMark;
-use protocol::{Committee, SecretKey, Signed};
+use protocol::{Committee, Peer, SecretKey, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::backups::hurry_checkpoints;
@@ -145,6 +145,53 @@ async fn verifiers_wait_for_a_witness_and_if_made_to_fork_without_one_stop_for_g
     fs::remove_file(verifier.file("secrets/nodes.json")).unwrap();
     start_with(verifier, rig.path("devnet/network.json")).await;
     wait_for("it to stop again", async || stops(verifier) > before).await;
+}
+
+#[tokio::test]
+async fn verifiers_that_are_rolled_back_with_a_minority_of_nodes_wait_for_the_others() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
+    join_all(nodes.iter().map(Process::kill)).await;
+    fs::remove_file(nodes[0].data_dir.join("log-mark.json")).unwrap();
+    join_all(verifiers.iter().chain(&nodes[..1]).map(Process::restart)).await;
+    wait_until_more_nodes_are_asked_for(&rig).await;
+
+    nodes[1].restart().await;
+    wait_until_the_loss_is_reported(&rig).await;
+    assert_receipts_read(&rig, &acknowledged).await;
+}
+
+#[tokio::test]
+async fn verifiers_start_without_the_nodes_that_their_operators_say_are_gone() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
+    join_all(verifiers.iter().chain(&nodes[1..]).map(Process::kill)).await;
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_more_nodes_are_asked_for(&rig).await;
+
+    for verifier in &verifiers[..3] {
+        verifier.stop().await;
+        give_up_all_nodes_but(verifier, &nodes[0]);
+        verifier.restart().await;
+    }
+    // The last takes the word of those that answer.
+    wait_until_it_answers(&rig, &verifiers[3]).await;
+}
+
+/// What the operator of a stopped verifier does about nodes that are gone for good.
+fn give_up_all_nodes_but(verifier: &Process, kept: &Process) {
+    let file = verifier.file("secrets/nodes.json");
+    let mut listed: Vec<Peer> = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    listed.retain(|node| node.key == kept.id);
+    fs::write(file, serde_json::to_vec(&listed).unwrap()).unwrap();
+}
+
+async fn wait_until_more_nodes_are_asked_for(rig: &Rig) {
+    let waits = async || {
+        assert!(rig.network().ask(&Now, BRIEFLY).await.is_err(), "one node's word was enough");
+        rig.verifiers().iter().all(|it| it.log().contains("too few nodes are in reach"))
+    };
+    wait_for("the verifiers to ask for more nodes", waits).await;
 }
 
 #[tokio::test]

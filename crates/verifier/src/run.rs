@@ -143,7 +143,10 @@ async fn remember_nodes(shared: Arc<Shared>) {
     loop {
         let (head, question) = (shared.head(), DirectoryChanges { known: known.clone() });
         let pages = shared.workers.answers.run(move || head?.ledger.answer(&question)).await;
-        if let Err(error) = shared.directory.take_in(&pages.unwrap_or_default(), &mut known).await {
+        // While we wait for witnesses, the operator may be changing the file.
+        if let Some(pages) = pages
+            && let Err(error) = shared.directory.take_in(&pages, &mut known).await
+        {
             tracing::warn!(%error, "cannot keep the node directory");
         }
         tokio::time::sleep(shared.network.genesis().profile.slot()).await;

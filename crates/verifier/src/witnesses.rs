@@ -4,7 +4,7 @@
 //! each signs a mark on every block that it answers from, for those whom it answers to hold. A verifier
 //! answers nothing below a mark of its own, and stops if it has another block at that height.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -16,27 +16,26 @@ use consensus::{Anchor, Handle};
 use daemon::{FileError, blocking, lock};
 use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use protocol::calls::verifier::CertifyCommittee;
 use protocol::calls::witness::{LogMark, RecallMark};
 use protocol::{NetworkKey, Peer, PublicKey, Signed};
-use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 
 use crate::Error;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
-/// How many nodes a starting verifier asks. It waits for two thirds of them.
-const SAMPLE_NODES: usize = 32;
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
-const SAMPLE_PAUSE: Duration = Duration::from_millis(500);
+/// How many nodes a starting verifier asks at once.
+const NODES_AT_ONCE: usize = 256;
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// A running gateway calls each verifier at least this often while it gets no answer.
 const GATEWAYS_CALL_WITHIN: Duration = Duration::from_secs(2);
 /// How long a verifier that may be on a fork looks for others that are not.
 const DOUBT_PATIENCE: Duration = Duration::from_secs(30);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// The lowest are kept, since those are checked first. Witnesses show the others again.
+/// The lowest are kept, since those are checked first, and the highest, which shows the shortest
+/// rollback. Witnesses show the others again.
 const MAX_UNCHECKED: usize = 64;
 /// So many of our latest marks are recognized without a look at the signature or the log.
 const RECENT_MARKS: usize = 4096;
@@ -163,23 +162,23 @@ impl Witnesses {
         self.is_in_doubt.store(true, Ordering::Relaxed);
         self.save().await?;
         tokio::time::sleep(GATEWAYS_CALL_WITHIN).await;
-        let others_go_on = async {
-            while !peers_are_answering(shared).await {
-                tokio::time::sleep(SAMPLE_PAUSE).await;
-            }
-        };
+        let others_go_on = until_peers_answer(shared);
         tokio::time::timeout(DOUBT_PATIENCE, others_go_on).await.map_err(|_| Error::LanesForked)
     }
 
     /// Takes in a genuine mark, and says whether it is new.
     fn add(&self, witness: PublicKey, mark: Mark) -> bool {
         let (mut unchecked, height) = (lock(&self.unchecked), mark.statement.height);
-        let place = unchecked.partition_point(|it| it.statement.height < height);
-        let is_new = place < MAX_UNCHECKED && !unchecked.contains(&mark);
+        let place =
+            unchecked.partition_point(|it| it.statement.position() < mark.statement.position());
+        let has_room = place < MAX_UNCHECKED - 1 || place == unchecked.len();
+        let is_new = has_room && !unchecked.contains(&mark);
         if is_new {
             tracing::info!(%witness, height, "a witness has shown a mark that is yet to be checked");
             unchecked.insert(place, mark);
-            unchecked.truncate(MAX_UNCHECKED);
+            if unchecked.len() > MAX_UNCHECKED {
+                unchecked.remove(MAX_UNCHECKED - 1);
+            }
             self.added.notify_one();
         }
         is_new
@@ -194,67 +193,82 @@ impl Witnesses {
     }
 }
 
-/// Returns once we have heard from a witness, or from verifiers who have. Until then we could have
-/// been rolled back, and must neither vote nor answer.
+/// Returns once we have heard from enough witnesses, or from verifiers who have. Until then we could
+/// have been rolled back, and must neither vote nor answer.
 pub(crate) async fn consult(shared: &Shared) {
-    tokio::join!(consult_nodes(shared), await_gateways(shared));
+    let is_new = shared.watermark.get().is_none() && shared.directory.listing().nodes.is_empty();
+    if !is_new {
+        tokio::join!(consult_nodes(shared), await_gateways(shared));
+    }
 }
 
 /// Gateways have the latest marks, and no address at which to ask them.
 async fn await_gateways(shared: &Shared) {
-    let needless = async {
-        while !(shared.directory.listing().nodes.is_empty() || peers_are_answering(shared).await) {
-            tokio::time::sleep(SAMPLE_PAUSE).await;
+    _ = tokio::time::timeout(GATEWAYS_CALL_WITHIN, until_peers_answer(shared)).await;
+}
+
+/// Nodes that were rolled back with us reply like any other, so it takes two thirds of all. A mark
+/// that is ahead of us ends no wait, since a node that has yet to reply may hold a later one.
+async fn consult_nodes(shared: &Shared) {
+    let nodes = &shared.directory.listing().nodes;
+    let (needed, mut heard) = ((2 * nodes.len()).div_ceil(3), HashSet::new());
+    let enough_have_replied = async {
+        let mut warned = Instant::now();
+        loop {
+            ask_nodes(shared, nodes, &mut heard).await;
+            if heard.len() >= needed {
+                return;
+            }
+            if warned.elapsed() > WARNING_INTERVAL {
+                warned = Instant::now();
+                let who = if heard.is_empty() { "no node is" } else { "too few nodes are" };
+                tracing::error!(
+                    heard = heard.len(),
+                    needed,
+                    "{who} in reach to show that the ledger has not been rolled back, so this \
+                     verifier answers nothing: start more nodes. If they are gone for good, stop \
+                     it, take them out of `nodes.json` in `secrets_dir`, and start it again"
+                );
+            }
+            tokio::time::sleep(ASK_PAUSE).await;
         }
     };
-    _ = tokio::time::timeout(GATEWAYS_CALL_WITHIN, needless).await;
-}
-
-async fn consult_nodes(shared: &Shared) {
-    let mut warned = Instant::now();
-    while !(ask_nodes(shared).await
-        || shared.witnesses.height() > shared.watermark.height()
-        || peers_are_answering(shared).await)
-    {
-        if warned.elapsed() > WARNING_INTERVAL {
-            warned = Instant::now();
-            tracing::error!(
-                "no node is in reach to show that the ledger has not been rolled back, so this \
-                 verifier answers nothing: start a node. If all are gone for good, delete \
-                 `nodes.json` in `secrets_dir`, and restart"
-            );
-        }
-        tokio::time::sleep(SAMPLE_PAUSE).await;
+    // Peers cannot tell us that we alone were rolled back, so the nodes in reach are heard first.
+    let peers_have_asked =
+        async { tokio::join!(tokio::time::sleep(ASK_TIMEOUT), until_peers_answer(shared)) };
+    tokio::select! {
+        () = enough_have_replied => {}
+        _ = peers_have_asked => {}
     }
 }
 
-/// Collects the marks of a sample of nodes. Says whether any replied, or there are none to ask.
-async fn ask_nodes(shared: &Shared) -> bool {
-    let listing = shared.directory.listing();
+/// Collects the marks of the nodes that have yet to be heard.
+async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashSet<PublicKey>) {
     let client = shared.network.client();
-    let ask = async |node: &Peer| (node.key, client.call(node, &RecallMark, SAMPLE_TIMEOUT).await);
-    let mut replies: FuturesUnordered<_> =
-        listing.nodes.sample(&mut rand::rng(), SAMPLE_NODES).map(ask).collect();
-    let (mut awaited, mut is_heard) = ((2 * replies.len()).div_ceil(3), replies.is_empty());
-    while awaited > 0
-        && let Some((witness, reply)) = replies.next().await
-    {
-        // A node that has yet to be upgraded holds no mark.
-        is_heard |= matches!(reply, Ok(_) | Err(net::Error::Refused(net::Refusal::UnknownCall)));
-        if let Ok(Some(mark)) = reply
-            && is_ours(shared, &mark)
-        {
-            awaited -= 1;
-            hear(shared, witness, mark).await;
+    let ask = async |node: &Peer| (node.key, client.call(node, &RecallMark, ASK_TIMEOUT).await);
+    let calls = Vec::from_iter(nodes.iter().filter(|node| !heard.contains(&node.key)).map(ask));
+    let mut replies = futures::stream::iter(calls).buffer_unordered(NODES_AT_ONCE);
+    while let Some((witness, reply)) = replies.next().await {
+        match reply {
+            Ok(Some(mark)) => _ = hear(shared, witness, mark).await,
+            // A node that has yet to be upgraded holds no mark.
+            Ok(None) | Err(net::Error::Refused(net::Refusal::UnknownCall)) => {}
+            Err(_) => continue,
         }
+        heard.insert(witness);
     }
-    is_heard
+}
+
+async fn until_peers_answer(shared: &Shared) {
+    while !peers_are_answering(shared).await {
+        tokio::time::sleep(ASK_PAUSE).await;
+    }
 }
 
 /// Whether f+1 verifiers answer, and so an honest one has consulted the witnesses since it started.
 async fn peers_are_answering(shared: &Shared) -> bool {
     let committee = shared.network.committee().borrow().clone();
-    let ask = |it| shared.network.client().call(it, &CertifyCommittee, SAMPLE_TIMEOUT);
+    let ask = |it| shared.network.client().call(it, &CertifyCommittee, ASK_TIMEOUT);
     let replies = join_all(committee.verifiers.iter().map(|it| ask(&it.peer))).await;
     replies.into_iter().flatten().flatten().count() >= committee.one_honest()
 }
