@@ -317,6 +317,7 @@ async fn assert_the_last_gateway_stops_a_fork(rig: Rig) {
     let witnessed = marks_of(&rig, gateway);
     swap(&rig, &EVERYTHING, "latest", "snapshot");
     nodes.iter().for_each(|node| fs::remove_file(node.data_dir.join("log-mark.json")).unwrap());
+    verifiers.iter().for_each(|verifier| give_up_all_nodes_but(verifier, &nodes[0]));
     join_all(verifiers.iter().chain(&nodes[..1]).map(Process::restart)).await;
     let height = witnessed.iter().map(|mark| mark.statement.height).max().unwrap() as f64;
     for verifier in &verifiers {
