@@ -136,6 +136,26 @@ async fn a_local_backup_that_has_rotted_is_replaced_before_it_is_needed() {
 }
 
 #[tokio::test]
+async fn a_bad_block_in_the_local_backup_does_not_keep_a_verifier_from_starting() {
+    let rig = three_nodes().start().await;
+    let (verifier, other) = (&rig.verifiers()[0], &rig.verifiers()[1]);
+    hurry_checkpoints(&rig, |_| ()).await;
+    verifier.kill().await;
+    verifier.empty_data_dir();
+    let file = verifier.file("secrets/backup/checkpoint.sqlite");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[8192..][..4096].fill(0);
+    fs::write(file, bytes).unwrap();
+    let height = other.metric("verifier_height").await + 16.0;
+    let has_moved_on = async || other.metric("verifier_checkpoint_height").await > height;
+    wait_for("a checkpoint that it has missed", has_moved_on).await;
+    rig.wait_for_windows(0).await;
+
+    verifier.restart().await;
+    wait_until_it_answers(&rig, verifier).await;
+}
+
+#[tokio::test]
 async fn only_the_last_backup_is_restored_and_a_refusal_changes_nothing() {
     let rig = three_nodes().start().await;
     let verifier = &rig.verifiers()[0];

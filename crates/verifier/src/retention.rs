@@ -197,7 +197,12 @@ impl Retention {
     fn back_up(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
         let Checkpoint { ledger, anchor, .. } = checkpoint;
         if ledger.height() > self.local_height {
-            self.local_backup()?.save(ledger.clone(), anchor.clone(), None)?;
+            let mut backup = self.local_backup()?;
+            if let Err(error) = backup.save(ledger.clone(), anchor.clone(), None) {
+                backup = backup.start_afresh(error)?;
+                backup.save(ledger.clone(), anchor.clone(), None)?;
+            }
+            drop(backup);
             self.local_backup()?.verify()?;
             self.local_height = ledger.height();
         }
