@@ -227,6 +227,22 @@ async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_out
 }
 
 #[tokio::test]
+async fn a_verifier_whose_secrets_are_not_mounted_exits_and_changes_nothing() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap(&rig, &["secrets"], "unmounted", "empty");
+    let config = verifiers[0].file("config.toml");
+    let run = tokio::time::timeout(PATIENCE, rig.cli(["verifier", "run", "--config", &config]));
+    run.await.expect("it runs without its secrets").fails_with("mount that disk");
+    assert_eq!(fs::read_dir(verifiers[0].file("secrets")).unwrap().count(), 0);
+
+    swap(&rig, &["secrets"], "empty", "unmounted");
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+}
+
+#[tokio::test]
 async fn a_forged_or_stale_mark_stops_no_verifier() {
     let rig = three_nodes().start().await;
     let (network, node) = (rig.network(), &rig.nodes()[0]);

@@ -10,6 +10,7 @@ use protocol::{Committee, Genesis, NetworkKey, Peer, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
+use crate::state::{Store, Watermark};
 
 /// A verifier's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -88,6 +89,13 @@ impl Config {
             let foreign =
                 "`secrets_dir` is not this key's: check `key_file`, or choose another folder";
             require(held.members().contains(&key), foreign)?;
+        } else if self.data_dir.join(Store::FILES[0]).exists() {
+            require(
+                Watermark::exists(&self.secrets_dir) || self.blocks_dir().exists(),
+                "this verifier has run before, but `secrets_dir` has none of its files: mount that \
+                 disk. If they are lost, replace this verifier with one that has a new key and \
+                 empty folders",
+            )?;
         }
         self.decoders.iter().try_for_each(|decoder| check_peer(decoder, "decoders"))?;
         self.check_folders()

@@ -56,6 +56,11 @@ impl Watermark {
         Ok(Self { path, file: file.into(), record: record.into() })
     }
 
+    /// Whether a verifier has ever started with this folder.
+    pub(crate) fn exists(secrets_dir: &Path) -> bool {
+        secrets_dir.join(FILE).exists()
+    }
+
     pub(crate) fn get(&self) -> Option<Attestation> {
         lock(&self.record).state
     }
