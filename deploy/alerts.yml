@@ -61,7 +61,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "It is behind or cut off, and neither votes nor answers."
+          summary: "It is behind, is cut off or has lost its share, so it signs nothing. Its log says which."
       - alert: LedgerHalted
         expr: changes(verifier_height[2m]) == 0
         for: 1m

@@ -243,6 +243,17 @@ async fn a_verifier_whose_secrets_are_not_mounted_exits_and_changes_nothing() {
 }
 
 #[tokio::test]
+async fn a_verifier_that_has_lost_its_share_does_not_report_that_it_is_level() {
+    let rig = three_nodes().start().await;
+    let verifier = &rig.verifiers()[0];
+    verifier.kill().await;
+    fs::remove_file(verifier.file("secrets/share-0")).unwrap();
+    verifier.restart().await;
+    wait_until_it_answers(&rig, verifier).await;
+    assert_eq!(verifier.metric("verifier_level").await, 0.0);
+}
+
+#[tokio::test]
 async fn a_forged_or_stale_mark_stops_no_verifier() {
     let rig = three_nodes().start().await;
     let (network, node) = (rig.network(), &rig.nodes()[0]);

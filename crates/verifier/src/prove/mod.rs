@@ -230,7 +230,8 @@ impl Driver {
 
     fn publish_health(&self, now: Instant) {
         let health = self.rounds.health(now);
-        let level = health.is_level(now);
+        // Without a share it counts among the f that may fail, and its operator must hear of that.
+        let level = health.is_level(now) && self.term.head.share.is_some();
         self.shared.metrics.link_queue_ms.set(health.link_queue.as_millis() as i64);
         self.shared.health.send_replace(health);
         if self.shared.metrics.level.set(level.into()) != i64::from(level) {
