@@ -176,6 +176,21 @@ async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled
 }
 
 #[tokio::test]
+async fn a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named() {
+    let rig = Setup::default().start().await;
+    let newcomer = rig.node_status(&rig.nodes()[0]).await;
+    let [old, new] = [rig.verifiers()[0].id, newcomer.id].map(|key| key.to_string());
+    let address = format!("--address={}", newcomer.address);
+    let closed = rig::free_address().to_string();
+    for (slip, refusal) in [(&closed, closed.as_str()), (&newcomer.address, "the same")] {
+        let consensus = format!("--consensus-address={slip}");
+        let replace = ["treasury", "replace-verifier", &old, &new, &address, &consensus];
+        rig.cli(replace).await.fails_with(refusal);
+    }
+    rig.cli(["treasury", "cancel-replacement"]).await.fails_with("no replacement is under way");
+}
+
+#[tokio::test]
 async fn a_cancelled_replacement_does_not_end_when_its_last_member_returns() {
     let rig = Setup::default().start().await;
     let founders = rig.verifiers();
