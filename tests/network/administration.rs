@@ -155,9 +155,11 @@ async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled
     // A node answers the command's hail, and will never take a share.
     let absentee = rig.node_status(&rig.nodes()[0]).await;
     let (key, address) = (absentee.id.to_string(), format!("--address={}", absentee.address));
+    let silent = std::net::TcpListener::bind(rig::free_address()).unwrap();
+    let consensus = format!("--consensus-address={}", silent.local_addr().unwrap());
     let name_for = async |old: &Process| {
-        let (old, consensus) = (old.id.to_string(), "--consensus-address=127.0.0.1:1");
-        rig.cli(["treasury", "replace-verifier", &old, &key, &address, consensus]).await
+        let old = old.id.to_string();
+        rig.cli(["treasury", "replace-verifier", &old, &key, &address, &consensus]).await
     };
     let is_awaited = async || rig.cli(["status"]).await.ok().contains("cancel-replacement");
 
