@@ -50,13 +50,16 @@ async fn start(members: &[Process]) {
     join_all(members.iter().map(Process::restart)).await;
 }
 
-/// Verifiers answer nothing until they have reached a node. This one replies that it knows no call,
-/// so that it changes nothing on the ledger. It lasts until the set is shut down.
-async fn idle_node(rig: &Rig) -> JoinSet<()> {
-    let config: node::Config = rig.nodes()[0].config();
-    let key = daemon::load_key(&config.key_file).unwrap();
-    let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
-    JoinSet::from_iter([net::serve(listener, &key, net::Router::new(()), <_>::default())])
+/// Verifiers answer nothing until they have reached most nodes. These reply that they know no call,
+/// so that they change nothing on the ledger. They last until the set is shut down.
+async fn idle_nodes(rig: &Rig) -> JoinSet<()> {
+    let mut nodes = JoinSet::new();
+    for config in rig.nodes().iter().map(Process::config::<node::Config>) {
+        let key = daemon::load_key(&config.key_file).unwrap();
+        let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
+        nodes.spawn(net::serve(listener, &key, net::Router::new(()), <_>::default()));
+    }
+    nodes
 }
 
 async fn wait_for_log(member: &Process, words: &str, times: usize) {
@@ -184,7 +187,7 @@ async fn too_few_upgraded_verifiers_change_nothing_and_one_that_missed_the_switc
     let (stored, expected) = unpack(RESTORED);
     let rig = &stored.rig;
     let verifiers = rig.verifiers();
-    let _node = idle_node(rig).await;
+    let _node = idle_nodes(rig).await;
     let kept = |verifier: &Process| {
         let folder = &verifier.data_dir;
         (fs::read(verifier.dir.join("secrets/watermark")).unwrap(), folder.join("blocks").exists())
@@ -215,7 +218,7 @@ async fn after_the_migration_the_ledger_outlasts_every_data_dir_being_emptied_or
     let (stored, expected) = unpack(RULES_8);
     let rig = &stored.rig;
     let verifiers = rig.verifiers();
-    let _node = idle_node(rig).await;
+    let _node = idle_nodes(rig).await;
     let (put_back, snapshot) = (&verifiers[0].data_dir, rig.path("snapshot"));
     Ran::of(rig.command("cp").arg("-a").args([put_back, &snapshot])).await.ok();
     start(&verifiers[..3]).await;
@@ -234,7 +237,7 @@ async fn verifiers_under_rules_8_that_are_killed_during_the_migration_lose_nothi
     let (stored, expected) = unpack(RULES_8);
     let rig = &stored.rig;
     let verifiers = rig.verifiers();
-    let mut node = idle_node(rig).await;
+    let mut node = idle_nodes(rig).await;
     for moment in ["migrating the ledger", "the upgrade is complete"] {
         start(&verifiers).await;
         let has_come = async || verifiers.iter().any(|verifier| verifier.log().contains(moment));
