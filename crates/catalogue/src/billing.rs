@@ -56,6 +56,9 @@ pub struct Statement {
     /// See [`Catalogue::doubt_entries_below`].
     #[serde(default)]
     pub doubted_below: Serial,
+    /// See [`Catalogue::doubt_files_below`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub given_up: BTreeMap<SectorId, Serial>,
     #[serde(default)]
     pub tombstones_extension: Extension,
     #[serde(default)]

@@ -10,7 +10,11 @@
 //! Buckets, settings, tags and locks have no paid time. So if no gateway is known to have refreshed the
 //! changes to them, all from before the rebuild are doubted, by their serials. An entry that is saved
 //! again keeps its serial, so only a tenant's new write lifts the doubt.
+//!
+//! A sector that is given up may have hidden a file however long that is paid for. So all files from
+//! before are then doubted by their serials too. Those are still renewed and charged for as usual.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
@@ -19,14 +23,18 @@ use metadata::lock::Lock;
 use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use metadata::settings::Settings;
-use protocol::Window;
+use protocol::{SectorId, Window};
 
+use super::aftermath::Aftermath;
 use super::sql::{Db, Row, all, all_rows, exists, first, run};
 use super::{Catalogue, Result, SettingsEntry, Version, classes, dues, locks, schema, serials};
 
 /// Saves a query for each request. Each heartbeat refreshes it.
 #[derive(Clone, Default)]
-pub(crate) struct DoubtedBelow(Arc<AtomicI64>);
+pub(crate) struct DoubtedBelow {
+    entries: Arc<AtomicI64>,
+    files: Arc<AtomicI64>,
+}
 
 impl Catalogue {
     /// A serial above all that a rebuild can find, once [`Catalogue::number_from`] has been called.
@@ -42,6 +50,23 @@ impl Catalogue {
             cache.refresh(db)
         };
         self.db.write(write).await
+    }
+
+    /// Doubts for good the files from before the serial at which each of these sectors was given up.
+    pub async fn doubt_files_below(&self, given_up: BTreeMap<SectorId, Serial>) -> Result<()> {
+        let cache = self.doubted_below.clone();
+        let write = move |db: Db| {
+            given_up
+                .iter()
+                .try_for_each(|(&id, &serial)| Aftermath::GivenUp.note(db, id, serial))?;
+            cache.refresh(db)
+        };
+        self.db.write(write).await
+    }
+
+    /// Whether a sector that was given up may have hidden this file.
+    pub fn predates_a_loss(&self, version: Serial) -> bool {
+        version < self.doubted_below.of_files()
     }
 
     /// A bucket with no settings is as one whose settings have ended, so it needs no doubt.
@@ -71,18 +96,25 @@ impl Catalogue {
         let is = if name.is_some() { "=" } else { ">" };
         let sql = format!(
             "SELECT name FROM live_buckets AS b WHERE tenant = ?1 AND name {is} ?2 AND version < ?3
-             AND NOT EXISTS (SELECT 1 FROM due_totals WHERE bucket = b.id)
-             AND NOT EXISTS (SELECT 1 FROM locks AS l WHERE l.bucket = b.id AND doubted = 0 AND file =
+             AND NOT EXISTS (SELECT 1 FROM due_totals WHERE bucket = b.id AND b.version >= ?4)
+             AND NOT EXISTS (SELECT 1 FROM locks AS l WHERE l.bucket = b.id AND doubted = 0
+                 AND file >= ?4 AND file =
                  (SELECT -age FROM objects AS o WHERE o.bucket = l.bucket AND o.key = l.key))
              AND NOT EXISTS (SELECT 1 FROM versions WHERE bucket = b.id AND -age >= ?3)
              ORDER BY name"
         );
         let (tenant, name) = (tenant.to_owned(), name.unwrap_or_default().to_owned());
-        self.db.read(move |db| all(db, &sql, (&tenant, &name, below.0), |row| row.get(0))).await
+        let given_up = self.doubted_below.of_files();
+        self.db
+            .read(move |db| all(db, &sql, (&tenant, &name, below.0, given_up.0), |row| row.get(0)))
+            .await
     }
 
     /// The first of these versions that is in doubt.
     pub async fn first_in_doubt(&self, versions: Vec<Serial>) -> Result<Option<Serial>> {
+        if let Some(&version) = versions.iter().find(|it| self.predates_a_loss(**it)) {
+            return Ok(Some(version));
+        }
         let has_locks = self.has_table_of_locks().await?;
         let read = move |db: Db| {
             if exists(db, "SELECT 1 FROM dues WHERE bucket = 0 AND lapsed = 1 LIMIT 1", ())? {
@@ -101,12 +133,18 @@ impl Catalogue {
 
 impl DoubtedBelow {
     pub(crate) fn get(&self) -> Serial {
-        Serial(self.0.load(Ordering::Relaxed))
+        Serial(self.entries.load(Ordering::Relaxed))
+    }
+
+    fn of_files(&self) -> Serial {
+        Serial(self.files.load(Ordering::Relaxed))
     }
 
     pub(crate) fn refresh(&self, db: Db) -> Result<()> {
         if db.schema_version()? == schema::VERSION {
-            self.0.store(below(db)?.0, Ordering::Relaxed);
+            self.entries.store(below(db)?.0, Ordering::Relaxed);
+            let given_up = Aftermath::GivenUp.serial(db, "max")?.unwrap_or_default();
+            self.files.store(given_up.0, Ordering::Relaxed);
         }
         Ok(())
     }

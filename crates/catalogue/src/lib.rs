@@ -8,6 +8,7 @@
 #![expect(missing_docs, reason = "it is a layer of the gateway, and names say what most items are")]
 
 mod advances;
+mod aftermath;
 mod billing;
 mod bookmark;
 mod buckets;
@@ -192,6 +193,14 @@ impl Site {
 
     fn is_missing(&self) -> bool {
         matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists())
+    }
+
+    /// `None` while the catalogue cannot be read.
+    #[cfg(feature = "laboratory")]
+    pub fn count_gaps(&self) -> Option<u64> {
+        let sql = "SELECT count(*) FROM gaps CROSS JOIN bookmark WHERE horizon >= 0";
+        let count = || sql::first(&*self.reader()?, sql, (), |row| row.get(0));
+        if self.is_missing() { None } else { apart(count).ok()? }
     }
 
     #[cfg(feature = "laboratory")]

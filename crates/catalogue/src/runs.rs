@@ -102,8 +102,9 @@ impl Catalogue {
             if !changes(db, sql, (ours.0, beats))? {
                 return Ok(None);
             }
-            incomplete.refresh(db)?;
+            // A gap can leave doubts, which must be known before it is seen to have closed.
             doubted_below.refresh(db)?;
+            incomplete.refresh(db)?;
             for peer in &silent {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;
@@ -147,8 +148,8 @@ impl Catalogue {
         let write = move |db: Db| {
             [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
             serials::raise_above_recorded(db)?;
-            incomplete.refresh(db)?;
             doubted_below.refresh(db)?;
+            incomplete.refresh(db)?;
             // No later run may answer on a confirmation of the lease that has been left behind.
             run(db, "UPDATE head SET old_lease = lease", ())?;
             run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))

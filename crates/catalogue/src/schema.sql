@@ -354,7 +354,8 @@ CREATE TABLE bookmark (
 ) STRICT;
 
 -- Runs of segments that the bookmark has passed, but whose entries are not all recorded yet.
--- `horizon` is 0 until the gateways go into service without them.
+-- `horizon` is 0 until the gateways go into service without them. A row in which it is negative is
+-- no gap: see aftermath.rs.
 CREATE TABLE gaps (
     sector INTEGER NOT NULL,
     first_segment INTEGER NOT NULL,

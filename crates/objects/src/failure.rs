@@ -80,8 +80,8 @@ pub enum Failure {
     Incomplete,
     #[error(
         "the gateway cannot be sure that {key:?} was not deleted or overwritten, because it rebuilt \
-         its catalogue after the file's paid time was over. Read or copy it by its version id, \
-         {version}, or delete it"
+         its catalogue after the file's paid time was over, or without a lost sector. Read or copy \
+         it by its version id, {version}, or delete it"
     )]
     MayBeHidden { key: String, version: Serial },
     #[error(

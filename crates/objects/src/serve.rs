@@ -201,6 +201,8 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "burials", window, store.retention => refresh_tombstones, store.leadership);
     repeat!(jobs, "tags", window, store.retention => refresh_tags, store.leadership);
     repeat!(jobs, "settings", window, store.retention => refresh_settings, store.leadership);
+    let pause = slot * GAP_RETRY_INTERVAL_SLOTS;
+    repeat!(jobs, "default_locks", pause, store.retention => apply_default_locks, store.leadership);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.writes => sweep_uploads);
 }
 

@@ -34,7 +34,9 @@ impl Api {
     pub(crate) async fn check_lock(&self, bucket: &Bucket, lock: Lock) -> S3Result {
         let settings = self.store.reads.bucket_lock(bucket, lock.retention.is_none()).await?;
         if settings.is_none() && lock != Lock::default() {
-            return Err(not_enabled());
+            self.check_lockable(bucket).await?;
+            // It has just been turned on, perhaps with a default.
+            return Err(Failure::Busy.into());
         }
         Ok(())
     }
@@ -143,7 +145,7 @@ impl Api {
     }
 
     async fn check_lockable(&self, bucket: &Bucket) -> S3Result {
-        self.store.reads.bucket_lock(bucket, false).await?.map(drop).ok_or_else(not_enabled)
+        self.store.reads.has_object_lock(bucket).await?.then_some(()).ok_or_else(not_enabled)
     }
 
     /// A page of the versions that are locked now, hidden or not.

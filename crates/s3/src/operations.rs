@@ -67,8 +67,7 @@ impl S3 for Api {
         body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let wanted = &request.input.versioning_configuration;
-        if wanted.status != fixed::versioning()
-            && self.store.reads.bucket_lock(&bucket, false).await?.is_some()
+        if wanted.status != fixed::versioning() && self.store.reads.has_object_lock(&bucket).await?
         {
             return Err(s3_error!(
                 InvalidBucketState,

@@ -181,7 +181,12 @@ impl Leadership {
 
     /// A window that has opened. For an assured request it is at most minutes out of date.
     pub(crate) fn window(&self) -> Window {
-        self.last_said().map(|said| said.window).unwrap_or_default()
+        self.known_window().unwrap_or_default()
+    }
+
+    /// `None` until the verifiers have confirmed the lease, and so always in read-only mode.
+    pub(crate) fn known_window(&self) -> Option<Window> {
+        self.last_said().map(|said| said.window)
     }
 
     /// `None` in read-only mode, in which the ledger's time is not known.

@@ -92,9 +92,11 @@ impl Reads {
             return Err(Failure::Incomplete);
         }
         // A file whose first term is not nearly over is younger than any tombstone that has ended.
-        let is_old = |rent: Rent| rent.paid <= self.schedule.due_by(self.leadership.window());
+        let due_by = self.leadership.known_window().map(|now| self.schedule.due_by(now));
+        let is_old = |rent: Rent| due_by.is_none_or(|due_by| rent.paid <= due_by);
         if let (Some(newest), None) = (&found, id)
-            && newest.metadata.rent.is_some_and(is_old)
+            && let Some(rent) = newest.metadata.rent
+            && (is_old(rent) || self.catalogue.predates_a_loss(newest.id))
         {
             self.check_undoubted(vec![newest.id]).await?;
         }

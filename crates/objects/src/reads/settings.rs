@@ -52,6 +52,19 @@ impl Reads {
         }
     }
 
+    /// Whether a bucket has Object Lock on. It fails if a sector that has not been read may say so.
+    pub async fn has_object_lock(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        let incomplete = self.catalogue.incomplete();
+        let entry = self.catalogue.settings(bucket).await?;
+        let version = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
+        match entry.and_then(|entry| entry.into_settings().object_lock) {
+            None if incomplete.is_some_and(|it| it.may_supersede(version)) => {
+                Err(Failure::Incomplete)
+            }
+            lock => Ok(lock.is_some()),
+        }
+    }
+
     /// Doubted settings grant nothing and stop no renewal. They only keep the bucket's public name,
     /// and its Object Lock.
     pub(crate) fn in_force(&self, entry: SettingsEntry) -> Settings {

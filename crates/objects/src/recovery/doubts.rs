@@ -1,15 +1,50 @@
-//! Whether an entry that hid or replaced another may have ended before this catalogue read it.
+//! Whether an entry that hid or replaced another may have ended, or been given up, unread.
 
-use catalogue::{Extension, Statement};
+use catalogue::{Extension, Gap, Statement};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use protocol::Window;
 use protocol::calls::question::Locate;
 
+use super::read_back::Attempt;
 use super::{QUESTIONS_AT_ONCE, Recovery};
 use crate::context::ASK_TIMEOUT;
 use crate::failure::CatchUpError;
 
 impl Recovery {
+    /// Takes what is no longer to be read out of a gap, once the doubts that it leaves are stored.
+    pub(super) async fn narrow_gap(&self, gap: Gap, attempt: Attempt) -> Result<(), CatchUpError> {
+        // In a long wait, the pieces of an entry that is read at last may have ended elsewhere.
+        let was_awaited = gap.horizon.is_some() && attempt.unread.is_empty();
+        if attempt.has_ended || attempt.is_given_up || was_awaited {
+            let _editing = self.statements.lock().await;
+            let last = self.statements.read().await?;
+            let mut next = last.clone();
+            self.add_doubts(&mut next).await?;
+            // What was saved or confirmed after an earlier rebuild gave the sector up stays certain.
+            if attempt.is_given_up && !next.given_up.contains_key(&gap.sector) {
+                let horizon = match gap.horizon {
+                    Some(horizon) => horizon,
+                    None => self.catalogue.serial_above_earlier_writes().await?,
+                };
+                next.given_up.insert(gap.sector, horizon);
+                next.doubted_below = next.doubted_below.max(horizon);
+            }
+            if next != last {
+                self.statements.write(next.clone()).await?;
+            }
+            self.doubt_by_serials(&next).await?;
+            self.catalogue.doubt_files_paid_before(next.doubted_before).await?;
+        }
+        Ok(self.catalogue.narrow_gap(gap, attempt.unread).await?)
+    }
+
+    pub(super) async fn doubt_by_serials(&self, statement: &Statement) -> Result<(), CatchUpError> {
+        if !statement.given_up.is_empty() {
+            self.catalogue.doubt_files_below(statement.given_up.clone()).await?;
+        }
+        Ok(self.catalogue.doubt_entries_below(statement.doubted_below).await?)
+    }
+
     /// For a catalogue that has not read all that was saved. Adds to the statement what may have
     /// been hidden or replaced by entries that have ended, since every later rebuild must doubt that.
     pub(crate) async fn add_doubts(&self, statement: &mut Statement) -> Result<(), CatchUpError> {

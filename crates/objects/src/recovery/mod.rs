@@ -11,15 +11,12 @@ mod doubts;
 mod read_back;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use archive::Archive;
-use catalogue::{
-    Bookmark, Catalogue, CatalogueError, Gap, Progress, Run, RunId, Statement, Witness,
-};
+use catalogue::{Bookmark, Catalogue, Gap, Progress, Run, RunId, Statement, Witness};
 use client::{Network, NoAnswer, SubmitError};
 use daemon::lock;
 use futures::future::{Either, OptionFuture};
@@ -31,7 +28,7 @@ use protocol::{Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, Secto
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::read_back::ReadBack;
+use self::read_back::{Attempt, ReadBack};
 use crate::context::{ASK_TIMEOUT, Handles, Options};
 use crate::failure::CatchUpError;
 use crate::leadership::Leadership;
@@ -105,7 +102,7 @@ impl Recovery {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
         let statement = self.note_missed_entries(&survey).await?;
-        self.catalogue.doubt_entries_below(statement.doubted_below).await?;
+        self.doubt_by_serials(&statement).await?;
         self.catalogue.restore_usage(statement).await?;
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
@@ -131,7 +128,7 @@ impl Recovery {
         let (mut statement, claimed) = (last.clone(), self.catalogue.claimed_sectors().await?);
         if self.catalogue.is_behind(&last).await?
             || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector))
-            || self.catalogue.gaps().await?.iter().any(|gap| gap.horizon.is_some())
+            || !self.catalogue.gaps().await?.is_empty()
         {
             self.add_doubts(&mut statement).await?;
         }
@@ -155,7 +152,7 @@ impl Recovery {
         }
         self.until_ledger_has_our_receipts().await?;
         let unreadable = Mutex::new(Vec::new());
-        let note = |gap: Gap, unread: Vec<_>| {
+        let note = |gap: Gap, Attempt { unread, .. }| {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
             future::ok(())
         };
@@ -291,21 +288,19 @@ impl Recovery {
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
-        self.read_back(gaps, narrow).await?;
+        self.read_back(gaps, |gap, attempt| self.narrow_gap(gap, attempt)).await?;
         Ok(self.catalogue.gaps().await?)
     }
 
-    async fn read_back<F: Future<Output = Result<(), CatalogueError>>>(
+    async fn read_back<F: Future<Output = Result<(), CatchUpError>>>(
         &self,
         gaps: Vec<Gap>,
-        done: impl Fn(Gap, Vec<Range<u32>>) -> F,
+        done: impl Fn(Gap, Attempt) -> F,
     ) -> Result<(), CatchUpError> {
         // A second copy of a batch changes no answer, so it need not outwait any predecessor.
         let (leadership, [lease, _]) = (self.leadership.clone(), self.catalogue.leases().await?);
         let open = Box::new(move || leadership.open_sectors(lease));
-        Ok(ReadBack::run(&self.archive, open, &self.catalogue, &self.lost_sectors, gaps, done)
-            .await?)
+        ReadBack::run(&self.archive, open, &self.catalogue, &self.lost_sectors, gaps, done).await
     }
 
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.

@@ -5,17 +5,28 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
-use catalogue::{Catalogue, CatalogueError, Gap};
+use catalogue::{Catalogue, Gap};
 use client::NoAnswer;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use protocol::SectorId;
 use tokio::sync::Semaphore;
 
-use crate::failure::Interrupted;
+use crate::failure::{CatchUpError, Interrupted};
 
 const GAPS_AT_ONCE: usize = 32;
 /// In all gaps together. Each is held whole in memory.
 const SEGMENTS_AT_ONCE: usize = 16;
+
+/// What came of an attempt at one gap.
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// The runs of segments that are to be tried again.
+    pub(super) unread: Vec<Range<u32>>,
+    /// Whether the sector ended before it was read.
+    pub(super) has_ended: bool,
+    /// Whether any of it was given up as lost.
+    pub(super) is_given_up: bool,
+}
 
 /// One attempt at some gaps.
 pub(super) struct ReadBack<'a> {
@@ -28,14 +39,14 @@ pub(super) struct ReadBack<'a> {
 impl<'a> ReadBack<'a> {
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
     /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
-    pub(crate) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
+    pub(crate) async fn run<F: Future<Output = Result<(), CatchUpError>>>(
         archive: &Archive,
         open_sectors: OpenSectors,
         catalogue: &'a Arc<Catalogue>,
         lost_sectors: &'a [SectorId],
         gaps: Vec<Gap>,
-        done: impl Fn(Gap, Vec<Range<u32>>) -> F,
-    ) -> Result<(), Interrupted> {
+        done: impl Fn(Gap, Attempt) -> F,
+    ) -> Result<(), CatchUpError> {
         let in_flight = catalogue.floors().await?;
         let spills = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest()).min();
         let floors = Floors {
@@ -54,17 +65,20 @@ impl<'a> ReadBack<'a> {
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
-            let unread = this.read_gap(&gap).await?;
-            Ok(done(gap, unread).await?)
+            let attempt = this.read_gap(&gap).await?;
+            done(gap, attempt).await
         };
         stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
     }
 
-    async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
+    async fn read_gap(&self, gap: &Gap) -> Result<Attempt, Interrupted> {
         let failures = match self.recovery.segments(gap.sector).await {
             // A sector with a gap was closed, so these verifiers are behind.
             Ok(segments) if segments.iter().any(Found::is_open) => {
                 return Err(Interrupted::Network(NoAnswer::Timeout.into()));
+            }
+            Ok(segments) if segments.is_empty() => {
+                return Ok(Attempt { has_ended: true, ..Attempt::default() });
             }
             Ok(segments) => {
                 let wanted = (0..).zip(segments).filter(|(index, _)| gap.segments.contains(index));
@@ -82,8 +96,9 @@ impl<'a> ReadBack<'a> {
         if let Some((_, error)) = unread.first() {
             tracing::warn!(%sector, %error, "cannot certify a sector's files yet, and will try again");
         }
+        let is_given_up = !unreadable.is_empty() && self.lost_sectors.contains(&sector);
         match unreadable.first() {
-            Some((_, error)) if self.lost_sectors.contains(&sector) => {
+            Some((_, error)) if is_given_up => {
                 tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
             }
             Some((_, error)) => {
@@ -96,7 +111,8 @@ impl<'a> ReadBack<'a> {
             }
             None => {}
         }
-        Ok(unread.into_iter().map(|(segments, _)| segments).collect())
+        let unread = unread.into_iter().map(|(segments, _)| segments).collect();
+        Ok(Attempt { unread, has_ended: false, is_given_up })
     }
 
     /// Records a segment's entries, and returns the reason if any may be missing.

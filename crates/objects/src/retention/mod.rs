@@ -1,6 +1,7 @@
 //! Keeping on the network what must stay there. Only the leader does this, apart from a renewal that
 //! a tenant asks for.
 
+mod defaults;
 mod departed;
 mod entries;
 mod keeping;
@@ -11,11 +12,12 @@ mod rescue;
 mod sectors;
 mod sweep;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use archive::Archive;
 use catalogue::{Catalogue, RunId};
 use client::Network;
+use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
 use protocol::{Profile, Window};
@@ -50,6 +52,8 @@ pub struct Retention {
     writes: Arc<Writes>,
     /// When all sectors are next to be looked at, while the catalogue has a gap.
     next_look_at_sectors: Mutex<Window>,
+    /// No write from this serial on was begun while the catalogue had a gap.
+    defaults_known_from: OnceLock<Serial>,
     renewals: RenewalMetrics,
 }
 
@@ -78,6 +82,7 @@ impl Retention {
             accounts: accounts.clone(),
             writes: writes.clone(),
             next_look_at_sectors: Mutex::default(),
+            defaults_known_from: OnceLock::new(),
             renewals: RenewalMetrics::registered(registry),
         }
     }

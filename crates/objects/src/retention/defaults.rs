@@ -1,0 +1,59 @@
+//! Locking the files that were saved while an unread sector hid their bucket's default lock.
+
+use std::sync::Arc;
+
+use catalogue::CatalogueError;
+use futures::future::join_all;
+use metadata::Metadata;
+use metadata::lock::Lock;
+use metadata::names::{Name, Serial};
+use protocol::Claim;
+use tenants::Authority;
+
+use super::Retention;
+use crate::failure::Failure;
+
+impl Retention {
+    /// A file that cannot be locked, as when its tenant lacks the credit, is tried again in the next run.
+    pub(crate) async fn apply_default_locks(self: &Arc<Self>) -> Result<(), Failure> {
+        if self.catalogue.incomplete().is_some() {
+            return Ok(());
+        }
+        let Some(from) = self.catalogue.unlocked_from().await? else { return Ok(()) };
+        let (mut after, mut outcome) = (from, Ok(()));
+        // A write that is in flight now may have been prepared before the gap closed.
+        let bound = self.catalogue.serial_above_earlier_writes().await?;
+        let bound = *self.defaults_known_from.get_or_init(|| bound);
+        let is_last_pass = !self.catalogue.any_in_flight_before(bound).await?;
+        while after < bound {
+            let claims = self.catalogue.claims_after(after).await?;
+            let Some(&(last, _)) = claims.last() else { break };
+            let each =
+                claims.iter().map(|(version, claim)| Box::pin(self.apply_default(*version, claim)));
+            outcome = outcome.and(join_all(Vec::from_iter(each)).await.into_iter().collect());
+            after = last;
+        }
+        if is_last_pass && outcome.is_ok() {
+            self.catalogue.mark_locked_from(from).await?;
+        }
+        outcome
+    }
+
+    async fn apply_default(
+        self: &Arc<Self>,
+        version: Serial,
+        claim: &Claim,
+    ) -> Result<(), Failure> {
+        let label = &claim.entry.label;
+        let (name, entry) = (Name::of(label), Metadata::of(label).map_err(CatalogueError::from)?);
+        if entry.kind.file().is_some_and(|file| file.lock.retention.is_none())
+            && let Some(settings) = self.catalogue.settings(&name.bucket).await?
+            && settings.version < version
+            && let Some(default) = settings.into_settings().object_lock.and_then(|it| it.default)
+        {
+            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.modified_ms));
+            return self.change_lock((&name, version), &Authority::default(), change).await;
+        }
+        Ok(())
+    }
+}

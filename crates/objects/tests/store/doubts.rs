@@ -1,0 +1,130 @@
+//! What a gateway has not read may turn an answer into an error, and never into another answer.
+
+use metadata::lock::{BucketLock, Period};
+use metadata::names::Serial;
+use metadata::settings::Settings;
+use protocol::RetentionMode;
+
+use super::renewals::{claim_of, until};
+use super::*;
+
+/// Saves a file, and then this entry in a sector that cannot be read. Gives that sector.
+async fn save_and_hide(standin: &StandIn, folder: &Path, key: &str, kind: Kind) -> SectorId {
+    let home = folder.join("first");
+    run(standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let sector = run(standin, &home, async |store| {
+        write(store, key, kind, None).await;
+        claim_of(store, key).await.record.place.sector
+    });
+    let sector = sector.await;
+    standin.change(|world| _ = world.lost.insert(sector));
+    sector
+}
+
+async fn assert_is_doubted(store: &Store) {
+    let found = store.reads.version(&fixtures::bucket().key("file"), None).await;
+    assert!(
+        matches!(found, Err(Failure::MayBeHidden { .. })),
+        "{:?}",
+        found.map(|it| it.is_some())
+    );
+}
+
+/// Returns once a rebuild has listed its gaps, and has failed to read one.
+async fn until_it_waits(home: &Path) {
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    until("a rebuild", async || site.count_gaps() == Some(1)).await;
+}
+
+/// Leaves a catalogue that has gone into service without a sector.
+async fn accept_the_gap(standin: &StandIn, home: &Path) {
+    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(home) };
+    run_with(standin, hasty, async |store| assert!(store.reads.incomplete().is_some())).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_that_is_resumed_after_a_deletion_has_ended_doubts_the_file() {
+    let (standin, folder) = start(3).await;
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let home = folder.path().join("second");
+    tokio::select! {
+        () = run(&standin, &home, async |_| ()) => panic!("it did not wait for the sector"),
+        () = until_it_waits(&home) => {}
+    }
+    end_only(&standin, sector);
+    run(&standin, &home, assert_is_doubted).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_is_waiting_when_it_ends_and_then_a_read_only_gateway() {
+    let (standin, folder) = start(3).await;
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let home = folder.path().join("second");
+    let end = async {
+        until_it_waits(&home).await;
+        end_only(&standin, sector);
+    };
+    tokio::join!(run(&standin, &home, assert_is_doubted), end);
+
+    let (mut registry, options) =
+        (Registry::default(), Options { read_only: true, ..options_in(&home) });
+    let mut jobs = Jobs::new(&mut registry);
+    let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
+    let archive = Archive::start(network.clone(), None, &mut registry, &mut jobs);
+    let catalogue = Catalogue::open(Site::Sqlite(home.join("catalogue.sqlite"))).await.unwrap();
+    let roster = Arc::new(Roster::open(options.tenants_file.clone()).unwrap());
+    let joined = (catalogue, catalogue::RunId::READ_ONLY);
+    assert_is_doubted(
+        &Store::open(&options, (network, archive), joined, roster, &mut registry).unwrap(),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_sector_that_is_given_up_leaves_older_files_in_doubt_until_they_are_saved_again() {
+    let (standin, folder) = start(3).await;
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let without =
+        |name| Options { lost_sectors: vec![sector], ..options_in(&folder.path().join(name)) };
+    run_with(&standin, without("second"), async |store| {
+        assert_is_doubted(store).await;
+        write(store, "later", fixtures::file(), Some(b"more bytes")).await;
+    })
+    .await;
+    let doubts_only_the_older = async |store: &Store| {
+        assert_is_doubted(store).await;
+        assert_eq!(contents(store, &["later"]).await.0, [Some(b"more bytes".to_vec())]);
+    };
+    run_with(&standin, without("third"), doubts_only_the_older).await;
+    standin.change(|world| _ = world.forgotten.insert(sector));
+    run(&standin, &folder.path().join("fourth"), doubts_only_the_older).await;
+}
+
+#[tokio::test]
+async fn a_file_gets_the_default_lock_that_was_unread_when_it_was_saved() {
+    let (standin, folder) = start(3).await;
+    let default = Some((RetentionMode::Compliance, Period::Years(3)));
+    let settings = Settings { object_lock: Some(BucketLock { default }), ..Settings::default() };
+    save_and_hide(&standin, folder.path(), "", Kind::Settings(settings.into())).await;
+    let home = folder.path().join("second");
+    accept_the_gap(&standin, &home).await;
+    run(&standin, &home, async |store| {
+        let is_on = store.reads.has_object_lock(&fixtures::bucket()).await;
+        assert!(matches!(is_on, Err(Failure::Incomplete)), "{is_on:?}");
+        write(store, "plain", fixtures::file(), Some(b"more bytes")).await;
+        standin.change(|world| world.lost.clear());
+        until("the gap closes", async || store.reads.incomplete().is_none()).await;
+
+        let retention_of = async |key| {
+            let version = Serial(claim_of(store, key).await.entry.label.version.cast_signed());
+            store.reads.lock(version).await.unwrap().retention
+        };
+        until("the lock", async || retention_of("plain").await.is_some()).await;
+        assert_eq!(retention_of("file").await, None);
+    })
+    .await;
+}
