@@ -110,6 +110,24 @@ impl Scene {
         wait_for("new replicas", async || self.early.iter().all(is_saved_again)).await;
     }
 
+    /// Waits for a rebuild to give up the lost sector. The catalogue is then complete, and is kept.
+    async fn assert_is_doubted_and_allow_that(&self) {
+        let version = self.early[0].claim.entry.label.version_id().to_string();
+        wait_for("a doubt of the file", async || {
+            let answer = self.rig.s3().get(BUCKET, &self.key("kept")).await;
+            let error = answer.map(drop).expect_err("a file that may be stale was served");
+            assert!(!error.is_not_found());
+            error.to_string().contains(&version)
+        })
+        .await;
+        let gateway = &self.rig.gateways()[0];
+        gateway.write_config(&gateway::Config {
+            serve_incomplete_after_s: Some(0),
+            ..gateway.config()
+        });
+        self.rig.restart_gateway(|_| ()).await;
+    }
+
     async fn assert_every_version_is_readable(&self) {
         for receipt in &self.early {
             let label = &receipt.claim.entry.label;
@@ -162,6 +180,7 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_h
     let gateway = &rig.gateways()[0];
     gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
+    scene.assert_is_doubted_and_allow_that().await;
     assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
     for name in ["overwritten", "deleted"] {
         assert_eq!(first_answer(&s3, &scene.key(name)).await, None, "{name}");
@@ -186,6 +205,7 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_withou
     let lost_sectors = vec![scene.early[0].claim.record.place.sector];
     gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
+    scene.assert_is_doubted_and_allow_that().await;
     assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
     scene.assert_every_version_is_readable().await;
 }
