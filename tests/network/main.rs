@@ -20,6 +20,7 @@ mod deploy;
 mod devnet;
 mod disks;
 mod divergence;
+mod early_upgrades;
 mod emergency;
 mod encryption;
 mod endings;

@@ -10,6 +10,7 @@ use catalogue::{Catalogue, RunId};
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
+use protocol::calls::release::ReleaseOf;
 use s3::{AccessLog, Endpoints, Server, tls};
 use tenants::Roster;
 use tokio::net::TcpListener;
@@ -20,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
+const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCESS_LOG_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
@@ -138,8 +140,11 @@ async fn serve(
         } else {
             if catalogue.needs_migration().await? {
                 tracing::info!(
-                    "the catalogue is b1aef5fb's, and is migrated once the ledger answers"
+                    "the catalogue is b1aef5fb's, and is migrated once the ledger has been"
                 );
+                // Release 0.1 does not know this question, and there is no way back once it is answered.
+                let question = ReleaseOf(network.key().public());
+                insist(|| network.ask(&question, ASK_TIMEOUT)).await;
                 catalogue.migrate(insist(|| network.time()).await.tick).await?;
             }
             catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
