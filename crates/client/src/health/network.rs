@@ -52,7 +52,7 @@ fn explain(stale: Stale) -> String {
 impl NetworkHealth {
     /// Asks the verifiers for the status, and then for the time.
     pub async fn fetch(network: &Network, timeout: Duration) -> Result<Self, NoAnswer> {
-        let status = network.ask(&GetStatus, timeout).await?;
+        let status = network.ask_for_latest(&GetStatus, timeout, |it| it.window).await?;
         Ok(Self::assess(status, network.wall_clock(timeout).await?, &network.genesis().profile))
     }
 

@@ -31,8 +31,8 @@ pub const PATIENCE_SLOTS: u32 = 120;
 const MIN_PATIENCE: Duration = Duration::from_secs(60);
 /// A reading of the ledger's time stays good enough to set an expiry for this long.
 const CLOCK_LIFE_SLOTS: u32 = 30;
-/// How long to wait for the wall clocks of 2f+1 verifiers before settling for those of f+1.
-const CLOCK_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long to wait for the word of 2f+1 verifiers before settling for that of f+1.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One network, as seen by one key. Clones share everything.
 #[derive(Clone)]
@@ -186,6 +186,38 @@ impl Network {
         .await
     }
 
+    /// Like [`Network::ask`], but does not go back behind what f+1 verifiers have said before: one of
+    /// those is among any 2f+1, so it waits until that many have made no more `progress`. If too few are
+    /// in reach for that, it gives the latest answer that f+1 agree on.
+    pub async fn ask_for_latest<Q: Question, P: Ord>(
+        &self,
+        question: &Q,
+        timeout: Duration,
+        progress: impl Fn(&Q::Answer) -> P,
+    ) -> Result<Q::Answer, NoAnswer> {
+        let latest = watch::Sender::new(None::<Q::Answer>);
+        let unsurpassed = self.canvass(question, timeout, |heard, newest| {
+            let agreeing = heard.one_each(|answer| answer == newest).count();
+            if agreeing >= heard.committee.one_honest()
+                && latest.borrow().as_ref().is_none_or(|it| progress(it) <= progress(newest))
+            {
+                latest.send_replace(Some(newest.clone()));
+            }
+            let best = latest.borrow().clone()?;
+            let not_ahead = heard.one_each(|answer| progress(answer) <= progress(&best)).count();
+            (not_ahead >= heard.committee.quorum()).then_some(best)
+        });
+        let has_waited = async {
+            _ = latest.subscribe().wait_for(Option::is_some).await;
+            tokio::time::sleep(QUORUM_TIMEOUT).await;
+        };
+        let outcome = tokio::select! {
+            outcome = unsurpassed => outcome,
+            () = has_waited => Err(NoAnswer::Timeout),
+        };
+        outcome.or_else(|why| latest.send_replace(None).ok_or(why))
+    }
+
     /// The verifiers' wall clock, against which the age of [`protocol::Evidence`] is measured, since
     /// our own clock may be wrong. It is the median of 2f+1, which lies between two honest readings.
     /// If too few answer it is the latest of f+1, which can only make evidence look older.
@@ -199,7 +231,7 @@ impl Network {
             })
             .await
         };
-        match read_among(Committee::quorum, timeout.min(CLOCK_QUORUM_TIMEOUT)).await {
+        match read_among(Committee::quorum, timeout.min(QUORUM_TIMEOUT)).await {
             Err(_) => read_among(Committee::one_honest, timeout).await,
             median => median,
         }

@@ -1,0 +1,20 @@
+# `status` went back a window while the verifiers were split
+
+**Found by** the project's own check, once: `tools/promises/promises.py cuts --seed 58561610`.
+
+**How it showed.** With the verifiers split two and two, `status` gave window 7, and five seconds later window 6.
+
+**The cause,** from reading the code. A split can fall between two verifiers' executing a block and the others' doing so. Each half is f+1, and goes on answering so that a halted ledger can be read. The client took whichever half agreed first.
+
+**The fix.** `Network::ask_for_latest` settles only once 2f+1 verifiers have shown no later window than the answer that f+1 agree on. Any f+1 that gave a later answer before have a member among those. After 2 s it settles for the latest agreed answer.
+
+| rejected | why |
+|---|---|
+| Verifiers fall silent without 2f+1 in touch | `status` would fail just when an operator needs it |
+| Wait for 2f+1 equal answers | A split gives none, and each block changes the answer |
+
+**The tests** are in `crates/client/tests/split.rs`. They use mock verifiers, since the split on real processes was never repeated.
+
+**The cost.** `status` waits for a third verifier's answer, and takes 2 s longer while only f+1 are in reach.
+
+**What remains.** A caller that reaches only the half that is behind cannot tell that from a halted ledger. Other questions, such as `balance`, still take the first f+1 answers that agree.
