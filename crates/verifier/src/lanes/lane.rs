@@ -8,8 +8,8 @@ use proof::Batch;
 use protocol::calls::lanes::LaneError;
 use protocol::threshold::NetworkSignature;
 use protocol::{
-    BatchHeader, Chain, Committed, LaneBatch, LaneTerms, Locked, LockedBatches, REPLICAS, Saved,
-    Vote,
+    BatchHeader, Chain, Committed, LaneBatch, LaneTerms, Locked, LockedBatches, MAX_BATCHES_AHEAD,
+    REPLICAS, Saved, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -208,9 +208,11 @@ impl LaneVotes {
     }
 
     /// Our highest lock certificate with the batches that the ledger lacks. There is none either while
-    /// the ledger is short of a chain that we once skipped to.
+    /// the ledger is short of a chain that we once skipped to, or of the one that we locked from.
     fn beyond(&self, ledger: &Chain) -> Option<LockedBatches> {
-        let (last, lock) = self.highest.filter(|&(index, _)| index >= ledger.batches)?;
+        // The ledger takes a longer vote for a forgery.
+        let one_vote = ledger.batches..ledger.batches + MAX_BATCHES_AHEAD;
+        let (last, lock) = self.highest.filter(|(index, _)| one_vote.contains(index))?;
         let batches = (ledger.batches..=last).map(|index| Some(self.locked.get(&index)?.0));
         Some(LockedBatches {
             first: ledger.batches,

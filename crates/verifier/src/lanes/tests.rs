@@ -393,6 +393,25 @@ fn it_locks_no_more_batches_beyond_the_ledger_than_one_tip_can_carry() {
 }
 
 #[test]
+fn on_an_older_ledger_it_casts_no_vote_that_is_too_long_to_be_believed() {
+    let mut world = World::on(Profile { seal: seal::Params::PRODUCTION, ..Profile::rig() });
+    let first = world.locked(Chain::EMPTY, 1);
+    let last = (1..MAX_BATCHES_AHEAD).fold(first.clone(), |it, _| world.locked(it.chain, 1));
+    let behind = world.ledger.clone();
+    world.advance(&first);
+    let beyond = world.locked(last.chain, 2);
+    world.open(&beyond, 0..3).unwrap();
+
+    world.restart();
+    for vote in world.voters[0].poll_votes(world.now, &behind, rand::random) {
+        world.execute(0, Action::Vote(vote));
+    }
+    world.execute(OWNER, Action::Freeze(LANE));
+    world.vote(0..1);
+    assert_eq!(world.ledger.lane(LANE).unwrap().chain, beyond.chain);
+}
+
+#[test]
 fn its_tip_keeps_every_batch_that_it_signed_for() {
     let mut world = World::new();
     let first = world.locked(Chain::EMPTY, 1);
