@@ -38,6 +38,7 @@ mod keyless;
 mod labs;
 mod lane_verifiers;
 mod large_uploads;
+mod late_witnesses;
 mod layout;
 mod leases;
 mod local_files;

@@ -132,3 +132,13 @@ fn only_the_treasury_settles_a_dispute_and_keeps_what_two_nodes_hold() {
     assert_eq!(kept(&world, lane), Some(2));
     world.ledger.assert_invariants();
 }
+
+#[test]
+#[should_panic(expected = "batches that may have receipts were dropped")]
+fn the_treasury_keeps_what_one_honest_node_has_opened() {
+    let (mut world, lane) = stranded_lane(3);
+    list(&mut world, lane, 0, (2, 2));
+    (1..3).for_each(|liar| list(&mut world, lane, liar, (0, 0)));
+    world.must(&treasury(), Action::CloseStranded(lane.sector));
+    assert_eq!(kept(&world, lane), Some(2), "batches that may have receipts were dropped");
+}
