@@ -464,3 +464,25 @@ async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), late);
     assert_eq!(first_answer(&rig.s3(), "unseen").await, None);
 }
+
+#[tokio::test]
+async fn a_second_shard_refuses_the_first_one_s_shared_folder() {
+    let rig = Setup { postgres: true, ..crate::damage::three_nodes() }.start().await;
+    let first: gateway::Config = rig.gateways()[0].config();
+    rig.postgres().unwrap().run("CREATE DATABASE second");
+    daemon::create_key(&rig.path("second.key")).unwrap();
+    let second = gateway::Config {
+        key_file: rig.path("second.key"),
+        data_dir: rig.path("second"),
+        listen: rig::free_address(),
+        metrics_listen: None,
+        postgres: first.postgres.as_ref().map(|url| url.replace("/postgres?", "/second?")),
+        ..first
+    };
+    fs::write(rig.path("second.toml"), toml::to_string(&second).unwrap()).unwrap();
+    let s3 = S3::new(&format!("http://{}", second.listen), rig.credentials()).unwrap();
+    tokio::select! {
+        ran = rig.cli(["gateway", "run", "--config=second.toml"]) => ran.fails_with("give each shard its own"),
+        () = wait_for("an outcome", async || s3.buckets().await.is_ok()) => panic!("it serves"),
+    }
+}

@@ -48,6 +48,8 @@ pub enum Error {
     Shared(io::Error),
     #[error("the catalogue belongs to another key or another network; choose another")]
     NotOurs,
+    #[error("`shared_dir` belongs to another key or another network; give each shard its own")]
+    FolderNotOurs,
     #[error(
         "`read_only` is set, but the catalogue is empty: restore it from a backup, or unset \
          `read_only` to rebuild it, which needs the verifiers"

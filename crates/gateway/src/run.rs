@@ -161,6 +161,9 @@ async fn serve(
     let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };
     let Some(joined) = stop.run_until_cancelled(joining).await else { return Ok(TOLD_TO_STOP) };
     let joined = joined??;
+    if !config.claims_shared_dir(&owner).map_err(Error::Shared)? {
+        return Err(Error::FolderNotOurs);
+    }
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);

@@ -61,6 +61,12 @@ impl Config {
         Ok(Newcomer { owner: owner.into(), post, folders })
     }
 
+    /// Whether `shared_dir` is this owner's, as it becomes if it is nobody's yet. A gateway deletes
+    /// every spooled part that its own catalogue does not know.
+    pub(crate) fn claims_shared_dir(&self, owner: &str) -> io::Result<bool> {
+        Ok(self.is_alone() || write_once(&self.shared_dir().join("folder.owner"), owner)? == owner)
+    }
+
     pub(crate) fn is_alone(&self) -> bool {
         self.shared_dir.is_none() && self.postgres.is_none()
     }
@@ -68,9 +74,14 @@ impl Config {
 
 /// Random text, which is the same for everyone who sees the same folder, by whatever path.
 fn mark(file: &Path) -> io::Result<String> {
+    write_once(file, &hex::encode(rand::random::<[u8; 16]>()))
+}
+
+/// Returns what the first writer wrote.
+fn write_once(file: &Path, text: &str) -> io::Result<String> {
     if !file.exists() {
         let mut new = NamedTempFile::new_in(file.with_file_name("."))?;
-        new.write_all(hex::encode(rand::random::<[u8; 16]>()).as_bytes())?;
+        new.write_all(text.as_bytes())?;
         new.as_file().sync_all()?;
         let _another_may_be_first = new.persist_noclobber(file);
     }
