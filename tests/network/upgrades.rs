@@ -1,4 +1,4 @@
-//! Networks that release 0.1 wrote and was killed on open under this one, with nothing changed.
+//! Networks that releases 0.1 and 0.2 wrote and were killed on open under this one, with nothing changed.
 //!
 //! Each archive in `tests/stored` has masked tails, a repair under way and an unfinished upload.
 //! Beside the network it holds every file and receipt, and what that release's ledger said at the
@@ -180,6 +180,34 @@ async fn a_killed_devnet_of_the_previous_release_opens_and_its_records_rebuild_a
     rig.restart_gateway(Process::empty_data_dir).await;
     rig.wait_for_gateway().await;
     assert_same_files(rig).await;
+}
+
+async fn open_release_0_2(archive: &str) {
+    let (stored, expected) = unpack(archive);
+    let rig = &stored.rig;
+    let assert_held = async || {
+        let hold = ["s3api", "get-object-legal-hold", "--bucket=vault", "--key=held"];
+        assert_eq!(rig.aws(hold).await.json::<Value>()["LegalHold"]["Status"], "ON");
+        assert_eq!(rig.s3().get("vault", "held").await.unwrap(), b"held");
+    };
+    rig.start_again().await;
+    assert_carries_on(rig, &expected).await;
+    assert_held().await;
+
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    assert_same_files(rig).await;
+    assert_held().await;
+}
+
+#[tokio::test]
+async fn a_killed_devnet_of_release_0_2_opens_with_sqlite() {
+    open_release_0_2("rules-10.tar.xz").await;
+}
+
+#[tokio::test]
+async fn a_killed_devnet_of_release_0_2_opens_with_postgres() {
+    open_release_0_2("rules-10-postgres.tar.xz").await;
 }
 
 #[tokio::test]

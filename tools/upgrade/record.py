@@ -63,13 +63,16 @@ def restore_a_backup(network: Network) -> None:
         shutil.rmtree(folder)
 
 
-def fill(network: Network, restore: bool) -> dict[str, object]:
+def fill(network: Network, restore: bool, hold: bool) -> dict[str, object]:
     """Uses the network, and kills it with masked tails, a repair under way and an unfinished upload."""
     network.start(network.members)
     network.wait_for_gateway()
     network.s3.create_bucket(Bucket=BUCKET)
     for key, size in [("empty", 0), ("small", 100), ("large", 60_000), ("replaced", 500), ("deleted", 600)]:
         save(network, key, size)
+    if hold:
+        network.s3.create_bucket(Bucket="vault", ObjectLockEnabledForBucket=True)
+        network.s3.put_object(Bucket="vault", Key="held", Body=b"held", ObjectLockLegalHoldStatus="ON")
     network.wait_for_windows(2)
     if restore:
         restore_a_backup(network)
@@ -82,19 +85,20 @@ def fill(network: Network, restore: bool) -> dict[str, object]:
     part = network.s3.upload_part(Bucket=BUCKET, Key="unfinished", UploadId=upload, PartNumber=1, Body=body)
     network.wait_for_windows(2)
 
+    verdicts = network.verdicts()
     busiest = max(network.status()["nodes"], key=lambda node: node["replicas"])["id"]
     leaver = next(node for node in network.nodes if node.id == busiest)
     network.run("node", "leave", leaver.id, "--key", leaver.dir / "operator.key")
     for number in itertools.count():
         save(network, f"masked-{number}", 300)
-        if network.status()["repairs"]["running"]:
+        if (status := network.status())["repairs"]["running"]:
             break
     # A sector that is being placed gets its beacon first, or its fee would move while the ledger is read.
     # The wait is shorter than a deadline, so no node is missed.
     end(network.gateways + network.nodes)
     time.sleep(SETTLE_S)
     end(network.members)
-    return {"upload_id": upload, "part_etag": part["ETag"]}
+    return {"upload_id": upload, "part_etag": part["ETag"], "status": status, "balances": {}, "verdicts": verdicts}
 
 
 def read_ledger(network: Network) -> dict[str, object]:
@@ -135,6 +139,7 @@ def main() -> None:
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument("--rules-8", action="store_true", help="begin under rules 8")
     kind.add_argument("--restore", action="store_true", help="restore a backup on the way")
+    kind.add_argument("--hold", action="store_true", help="for release 0.2: save a file with a legal hold too")
     asked = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="lanternvault-") as scratch:
         home, copy = Path(scratch, "home"), Path(scratch, "copy")
@@ -145,9 +150,11 @@ def main() -> None:
             home, asked.binary.resolve(), options, lambda: begin_under_rules_8(home) if asked.rules_8 else None
         )
         try:
-            expected = fill(network, asked.restore)
+            expected = fill(network, asked.restore, asked.hold)
             subprocess.run(["cp", "--archive", "--sparse=always", home, copy], check=True)
-            expected |= read_ledger(network)
+            # The verifiers of release 0.2 answer nothing while no node runs.
+            if not asked.hold:
+                expected |= read_ledger(network)
         finally:
             end(network.members)
         if asked.postgres:
