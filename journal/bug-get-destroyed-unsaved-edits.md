@@ -17,3 +17,5 @@
 **Tests.** `get_leaves_edits_that_are_saved_nowhere` and `get_leaves_a_file_that_is_written_during_its_download`.
 
 **The cost.** Restoring over damaged files, or refreshing a mirror whose receipts were not kept, now needs `--accept-changes`. A file that is to be replaced is read once more for each earlier version of its size. A write in the microseconds between the last look and the rename is still lost, as is one that an editor makes later through a descriptor of the old file.
+
+**What a second tester saw.** The first refusal advised `--accept-changes` without saying that the file had unsaved edits, so that check now comes first. It also noted that an earlier version counts as saved even after its term has ended. That stays: the lab itself has replaced those bytes, and a restore cannot know the ledger's time.

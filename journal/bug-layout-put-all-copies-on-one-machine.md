@@ -8,6 +8,6 @@
 
 **Test.** `no_machine_has_enough_operators_to_hold_every_copy`.
 
-**The cost.** A network of unequal machines holds less, since a machine now takes at most a third of all replicas.
+**The cost.** A network of unequal machines holds less, since a machine now takes at most a third of all replicas. With two or three machines, uploads stop while one is down, since no third copy could be kept apart.
 
 **What remains.** The ledger cannot move a node to another operator. In a network that release 0.2.0 laid out, all but one node of each machine must leave, and be registered again under that one's operator. The changelog gives that step.

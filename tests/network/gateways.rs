@@ -480,9 +480,6 @@ async fn a_second_shard_refuses_the_first_one_s_shared_folder() {
         ..first
     };
     fs::write(rig.path("second.toml"), toml::to_string(&second).unwrap()).unwrap();
-    let s3 = S3::new(&format!("http://{}", second.listen), rig.credentials()).unwrap();
-    tokio::select! {
-        ran = rig.cli(["gateway", "run", "--config=second.toml"]) => ran.fails_with("give each shard its own"),
-        () = wait_for("an outcome", async || s3.buckets().await.is_ok()) => panic!("it serves"),
-    }
+    let ran = tokio::time::timeout(PATIENCE, rig.cli(["gateway", "run", "--config=second.toml"]));
+    ran.await.expect("it started").fails_with("give each shard its own");
 }

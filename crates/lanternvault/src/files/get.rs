@@ -351,8 +351,8 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
         share.skip(size_bytes);
         return Ok((Done::Skipped, receipt));
     }
-    goal.check_accepted(&receipt, None).await?;
     goal.check_nothing_is_lost().await?;
+    goal.check_accepted(&receipt, None).await?;
     if Attributes::in_receipt(&receipt).is_link() {
         let warning = format!(
             "warning: {} was a symbolic link, and is fetched as a file that holds its target",

@@ -70,7 +70,8 @@ impl Goal<'_> {
         ensure!(
             is_same,
             "version {} has other bytes than your own receipt, so {} was left as it is. If it was \
-             meant to be overwritten, pass --accept-changes; if not, `put` it again",
+             meant to be overwritten, pass --accept-changes, which discards any edits of yours; if \
+             not, `put` it again",
             shown.claim.entry.label.version_id(),
             self.path.display()
         );
