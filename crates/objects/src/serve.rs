@@ -203,6 +203,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "settings", window, store.retention => refresh_settings, store.leadership);
     let pause = slot * GAP_RETRY_INTERVAL_SLOTS;
     repeat!(jobs, "default_locks", pause, store.retention => apply_default_locks, store.leadership);
+    repeat!(jobs, "forecasts", window, store.accounts => refresh_forecasts);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.writes => sweep_uploads);
 }
 

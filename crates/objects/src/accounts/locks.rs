@@ -8,7 +8,6 @@ use daemon::lock;
 use metadata::Kind;
 use metadata::lock::Lock;
 use protocol::{Credits, Window};
-use tokio::time::Instant;
 
 use super::Accounts;
 use crate::failure::Failure;
@@ -16,34 +15,35 @@ use crate::failure::Failure;
 /// The sums over more locked versions than this are worked out only once a window.
 const MANY_VERSIONS: usize = 1000;
 
-/// Those sums for each tenant that has so many, and when to work them out again.
-#[derive(Clone, Default)]
-pub(super) struct Forecasts(Arc<Mutex<HashMap<String, Forecast>>>);
-
-type Forecast = (Arc<LaterDues>, Instant);
+/// Those sums, for each tenant that has so many.
+#[derive(Default)]
+pub(super) struct Forecasts(Mutex<HashMap<String, Arc<LaterDues>>>);
 
 impl Accounts {
     /// The renewals that a tenant's locked versions will take from its balance.
     pub(super) async fn later_dues(&self, tenant: &str) -> Result<Arc<LaterDues>, Failure> {
-        let (catalogue, forecasts, name) =
-            (self.catalogue.clone(), self.forecasts.clone(), tenant.to_owned());
-        let (schedule, next) = (self.schedule, Instant::now() + self.profile.window());
-        let work_out = async move {
-            let later = Arc::new(catalogue.later_dues(name.clone(), schedule).await?);
-            match later.versions > MANY_VERSIONS {
-                true => lock(&forecasts.0).insert(name, (later.clone(), next)),
-                false => lock(&forecasts.0).remove(&name),
-            };
-            Ok(later)
-        };
-        if let Some((later, until)) = lock(&self.forecasts.0).get_mut(tenant) {
-            if *until <= Instant::now() {
-                *until = next;
-                tokio::spawn(work_out);
-            }
+        if let Some(later) = lock(&self.forecasts.0).get(tenant) {
             return Ok(later.clone());
         }
-        work_out.await
+        self.work_out_forecast(tenant).await
+    }
+
+    /// Every gateway does this once a window, whether or not anybody asks.
+    pub(crate) async fn refresh_forecasts(&self) -> Result<(), Failure> {
+        let tenants = Vec::from_iter(lock(&self.forecasts.0).keys().cloned());
+        for tenant in tenants {
+            self.work_out_forecast(&tenant).await?;
+        }
+        Ok(())
+    }
+
+    async fn work_out_forecast(&self, tenant: &str) -> Result<Arc<LaterDues>, Failure> {
+        let later = Arc::new(self.catalogue.later_dues(tenant.into(), self.schedule).await?);
+        match later.versions > MANY_VERSIONS {
+            true => lock(&self.forecasts.0).insert(tenant.into(), later.clone()),
+            false => lock(&self.forecasts.0).remove(tenant),
+        };
+        Ok(later)
     }
 
     /// Turns a lock's date into the ledger's time.
@@ -78,15 +78,16 @@ impl Accounts {
         Ok(credit.min(self.roster.now()?.credit_of(tenant)))
     }
 
-    /// Fails unless a tenant could set aside what this change needs.
+    /// Fails unless a tenant could pay for the entry of this change, and set aside what it needs.
     pub(crate) async fn check_credit(
         &self,
         tenant: &str,
+        entry_price: Credits,
         change: LockChange,
     ) -> Result<(), Failure> {
-        let amount = change.set_aside;
+        let amount = entry_price + change.set_aside;
         let credit = self.credit_for_lock(tenant, amount, change).await?;
         let can_pay = self.catalogue.can_pay(tenant.into(), amount, credit).await?;
-        can_pay.then_some(()).ok_or(Failure::TooLittleToLock(amount))
+        can_pay.then_some(()).ok_or(Failure::TooLittleToLock(change.set_aside))
     }
 }

@@ -51,7 +51,7 @@ impl Retention {
             && settings.version < version
             && let Some(default) = settings.into_settings().object_lock.and_then(|it| it.default)
         {
-            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.modified_ms));
+            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.charged_ms()));
             return self.change_lock((&name, version), &Authority::default(), change).await;
         }
         Ok(())

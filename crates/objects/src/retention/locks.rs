@@ -21,6 +21,9 @@ use super::sectors::{Goal, Kept};
 use crate::failure::Failure;
 use crate::writes::{Contention, Write};
 
+/// How long a version is made to last before its new lock is saved.
+const MARGIN_WINDOWS: u32 = 3;
+
 impl Retention {
     /// Changes a version's lock. Concurrent changes, at any gateways, take effect one after the other,
     /// so `change` may be called more than once.
@@ -93,19 +96,31 @@ impl Retention {
         // The version must not end before its date, until the job that renews it next runs.
         let until =
             if lock.legal_hold { soon.after(1) } else { soon.after(1).min(lock.last_window) };
-        if !releases && version.ends < until {
-            self.accounts.check_credit(&name.bucket.tenant, change).await?;
-            let goal = (Due { version: file, price, paid }, until);
-            let kept = self.keep_files(vec![goal]).await?;
-            if kept.files.is_empty() {
-                return kept.outcome().and(Err(Failure::Contended));
+        let keep_until = async |until: Window| {
+            if releases || version.ends >= until {
+                return Ok(());
             }
+            let kept = self.keep_files(vec![(Due { version: file, price, paid }, until)]).await?;
+            if kept.files.is_empty() { kept.outcome().and(Err(Failure::Contended)) } else { Ok(()) }
+        };
+        // The change may yet be refused, and then nobody pays for the time that is added before it.
+        let kind = Kind::Lock(LockRecord { lock, paid, ..old });
+        if !releases && version.ends < until {
+            let entry_price = self.accounts.charge(name, &kind, None);
+            self.accounts.check_credit(&name.bucket.tenant, entry_price, change).await?;
         }
+        keep_until(until.min(now.after(MARGIN_WINDOWS))).await?;
 
-        let write = Write::bare(name.clone(), Kind::Lock(LockRecord { lock, paid, ..old }));
+        let write = Write::bare(name.clone(), kind);
         let write = Write { condition: Some(Condition::Lock(change)), ..write };
         match self.writes.write(write, authority).await?.outcome().await {
-            Some(outcome) => outcome.map(|_| Ok(())),
+            Some(outcome) => {
+                outcome?;
+                if let Err(error) = keep_until(until).await {
+                    tracing::warn!(%file, %error, "cannot renew a version that was just locked yet");
+                }
+                Ok(Ok(()))
+            }
             // The gateway is stopping, and nothing may be said.
             None => std::future::pending().await,
         }

@@ -133,3 +133,51 @@ async fn a_hold_can_take_the_credit_that_was_reserved_for_its_own_file() {
     standin.change(|world| world.window = Window(standin.genesis.profile.term_windows / 3 * 2));
     run(&standin, &home, async |store| set_lock(store, "file", held()).await.unwrap()).await;
 }
+
+#[tokio::test]
+async fn a_hold_that_is_refused_adds_no_time() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let off = metadata::settings::Settings { renewal_off: true, ..Default::default() };
+        write(store, "", Kind::Settings(off.into()), None).await;
+        let price = save(store, "file", 1 << 30, Lock::default()).await;
+        leave_only(price, store, folder.path()).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        let ends = standin.world.borrow().sectors[&sector].ends;
+        standin.change(|world| world.window = ends);
+        assert!(set_lock(store, "file", held()).await.is_err());
+        assert_eq!(standin.world.borrow().sectors[&sector].ends, ends);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_forecast_for_very_many_locks_is_no_older_than_a_window_although_nobody_asks() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    std::fs::create_dir(&home).unwrap();
+    let catalogue = Catalogue::open(Site::Sqlite(home.join("catalogue.sqlite"))).await.unwrap();
+    catalogue.set_schedule(metadata::schedule::Schedule::of(&standin.genesis.profile));
+    let file = || Kind::File(File { lock: held(), ..File::default() });
+    let many =
+        (1..=1001).map(|it| catalogue.record(fixtures::receipt(it, &it.to_string(), file())));
+    futures::future::try_join_all(many).await.unwrap();
+    drop(catalogue);
+    // Their receipts prove nothing, so no job may look at them.
+    let not_due = "UPDATE dues SET paid = 1 << 30; UPDATE due_totals SET paid = 1 << 30";
+    Site::Sqlite(home.join("catalogue.sqlite")).run_sql(not_due).unwrap();
+
+    run(&standin, &home, async |store| {
+        let before = quote(store).await.outlook.renewal_price;
+        assert_eq!(before, Credits(3 * 1001));
+        let price = save(store, "large", 1 << 30, held()).await;
+        tokio::time::pause();
+        tokio::time::advance(2 * standin.genesis.profile.window()).await;
+        tokio::time::resume();
+        // Asking again and again would hide a forecast that is refreshed only by being asked for.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(quote(store).await.outlook.renewal_price, before + price);
+    })
+    .await;
+}
