@@ -7,7 +7,8 @@ use std::sync::Arc;
 use catalogue::fixtures;
 use futures::TryStreamExt;
 use metadata::Kind;
-use metadata::names::Name;
+use metadata::lock::Lock;
+use metadata::names::{Name, Serial};
 use objects::{Content, Failure, Query, Store, Write};
 use tenants::Authority;
 
@@ -36,7 +37,24 @@ pub(crate) async fn put(store: Arc<Store>, history: Shared, key: usize) {
         send(&store, Write { content, ..Write::bare(name(key), fixtures::file()) }).await
     };
     let outcome = outcome.await;
-    history.borrow_mut().end_write(id, outcome);
+    history.borrow_mut().end_write(id, outcome.clone());
+    let keeps_receipts = history.borrow().keeps_receipts;
+    if let (true, Ok(Some(version))) = (keeps_receipts, outcome)
+        && let Ok(Some(claim)) = store.reads.claim(version).await
+    {
+        history.borrow_mut().keep_receipt(id, version, &claim);
+    }
+}
+
+/// Puts a legal hold on a key's newest version.
+pub(crate) async fn hold(store: Arc<Store>, history: Shared, key: usize) {
+    let (name, anyone) = (name(key), Authority::default());
+    let hold = |lock| Ok::<_, Failure>(Lock { legal_hold: true, ..lock });
+    if let Ok(Some(version)) = store.reads.version(&name, None).await
+        && store.retention.change_lock((&name, version.id), &anyone, hold).await.is_ok()
+    {
+        history.borrow_mut().add_hold(version.id);
+    }
 }
 
 pub(crate) async fn delete(store: Arc<Store>, history: Shared, key: usize) {
@@ -49,6 +67,7 @@ pub(crate) async fn get(store: Arc<Store>, history: Shared, key: usize) {
     let began = host::now();
     match read(&store, key).await {
         Ok(saw) => history.borrow_mut().add_read(key, began, saw),
+        Err(Failure::MayBeHidden { .. }) => history.borrow_mut().add_doubt(key, began),
         Err(failure) => history.borrow_mut().note("reads refused", failure),
     }
 }
@@ -68,10 +87,11 @@ pub(crate) async fn bill(store: Arc<Store>, history: Shared) {
 }
 
 /// `None` if the gateway stopped, and could not say.
-async fn send(store: &Store, write: Write) -> Result<Option<()>, Failure> {
+async fn send(store: &Store, write: Write) -> Result<Option<Serial>, Failure> {
     let work = async {
         let pending = store.writes.write(write, &Authority::default()).await?;
-        pending.outcome().await.map(|outcome| outcome.map(drop)).transpose()
+        let version = pending.version;
+        pending.outcome().await.map(|outcome| outcome.map(|_| version)).transpose()
     };
     store.leadership.ask_for_lease().await?.beside_write(work, Result::is_ok).await?
 }

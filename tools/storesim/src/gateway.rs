@@ -12,7 +12,7 @@ use catalogue::{Catalogue, CatalogueError, Newcomer, Site};
 use daemon::Jobs;
 use objects::{Options, Store};
 use prometheus_client::registry::Registry;
-use protocol::Genesis;
+use protocol::{Genesis, SectorId};
 use sim::founding;
 use tenants::Roster;
 use tokio::runtime::{Builder, Runtime};
@@ -32,12 +32,13 @@ pub(crate) struct Gateway {
     runtime: Runtime,
 }
 
-/// Where a gateway keeps things.
+/// Where a gateway keeps things, and what its operator has given up.
 #[derive(Clone)]
 pub(crate) struct Folders {
     pub(crate) data: PathBuf,
     pub(crate) shared: PathBuf,
     pub(crate) tenants_file: PathBuf,
+    pub(crate) lost_sectors: Vec<SectorId>,
 }
 
 impl Gateway {
@@ -84,7 +85,7 @@ impl Drop for Gateway {
 
 async fn serve(
     network: client::Network,
-    Folders { data, shared, tenants_file }: Folders,
+    Folders { data, shared, tenants_file, lost_sectors }: Folders,
     opened: Rc<OnceCell<Arc<Store>>>,
 ) -> Result<(), CatalogueError> {
     std::fs::create_dir_all(&shared)?;
@@ -101,6 +102,7 @@ async fn serve(
         data_dir: data,
         shared_dir: shared,
         tenants_file,
+        lost_sectors,
         read_cache_bytes: Some(0),
         ..Options::default()
     };

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 
+use metadata::names::Serial;
 use objects::Failure;
 use proof::Seed;
+use protocol::{Claim, SectorId};
 
 use crate::{Millis, host};
 
@@ -15,6 +17,14 @@ pub(crate) struct History {
     pub(crate) is_traced: bool,
     pub(crate) has_bucket: bool,
     pub(crate) bill: Option<Bill>,
+    pub(crate) keeps_receipts: bool,
+    /// The version that each put was given, and the sectors that its receipt names.
+    receipts: BTreeMap<WriteId, (Serial, Vec<SectorId>)>,
+    holds: Vec<Serial>,
+    /// When the last read began that found each key in doubt.
+    doubts: BTreeMap<usize, Millis>,
+    /// Its files may be absent, although nothing older may take their place.
+    lost_sector: Option<SectorId>,
     writes: Vec<Write>,
     reads: Vec<Read>,
     reached: BTreeMap<&'static str, u64>,
@@ -72,10 +82,10 @@ impl History {
         self.writes.len() - 1
     }
 
-    pub(crate) fn end_write(&mut self, id: WriteId, outcome: Result<Option<()>, Failure>) {
+    pub(crate) fn end_write(&mut self, id: WriteId, outcome: Result<Option<Serial>, Failure>) {
         let (what, result) = match outcome {
             Ok(None) => return,
-            Ok(Some(())) => ("writes acknowledged", Outcome::Acknowledged(host::now())),
+            Ok(Some(_)) => ("writes acknowledged", Outcome::Acknowledged(host::now())),
             Err(_) => ("writes refused", Outcome::Refused),
         };
         self.writes[id].outcome = result;
@@ -90,6 +100,52 @@ impl History {
 
     pub(crate) fn has_read(&self, key: usize, since: Millis) -> bool {
         self.reads.iter().any(|read| read.key == key && read.began >= since)
+    }
+
+    pub(crate) fn add_doubt(&mut self, key: usize, began: Millis) {
+        self.doubts.insert(key, began);
+        self.note("reads in doubt", key);
+    }
+
+    pub(crate) fn has_answer(&self, key: usize, since: Millis) -> bool {
+        self.has_read(key, since) || self.doubts.get(&key) >= Some(&since)
+    }
+
+    pub(crate) fn keep_receipt(&mut self, id: WriteId, version: Serial, claim: &Claim) {
+        let sectors = claim.certificates().into_iter().map(|it| it.sector).collect();
+        self.receipts.insert(id, (version, sectors));
+    }
+
+    pub(crate) fn add_hold(&mut self, version: Serial) {
+        self.holds.push(version);
+        self.note("holds", version);
+    }
+
+    pub(crate) fn lose_the_last_sector(&mut self) -> Option<SectorId> {
+        self.lost_sector = self.receipts.values().next_back().map(|(_, sectors)| sectors[0]);
+        self.note("sectors lost", self.lost_sector);
+        self.lost_sector
+    }
+
+    fn is_lost(&self, id: WriteId) -> bool {
+        self.receipts.get(&id).zip(self.lost_sector).is_some_and(|(it, lost)| it.1.contains(&lost))
+    }
+
+    /// The ledger must still have every sector in the receipt of a file that is held, or that the
+    /// last read of its key showed.
+    pub(crate) fn check_receipts(&self, lasts: impl Fn(SectorId) -> bool) -> Result<(), String> {
+        for (&id, (version, sectors)) in &self.receipts {
+            let last_read = self.reads.iter().rfind(|read| read.key == self.writes[id].key);
+            let is_kept =
+                self.holds.contains(version) || last_read.is_some_and(|it| it.saw == Some(id));
+            if let Some(sector) = sectors.iter().find(|it| is_kept && !lasts(**it)) {
+                return Err(format!(
+                    "ReceiptsGoOnReading: sector {sector} of {:?} has ended",
+                    self.writes[id]
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn has_written(&self, since: Millis) -> bool {
@@ -117,7 +173,11 @@ impl History {
             let is_right = match read.saw {
                 Some(id) => is_current(&self.writes[id], settled[id]),
                 None => {
-                    of_key().any(|(write, &settled)| !write.is_file && is_current(write, settled))
+                    let mut all = self.writes.iter().enumerate();
+                    all.any(|(id, write)| {
+                        let leaves_nothing = !write.is_file || self.is_lost(id);
+                        write.key == read.key && leaves_nothing && is_current(write, settled[id])
+                    })
                 }
             };
             if !is_right {

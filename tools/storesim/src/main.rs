@@ -8,6 +8,7 @@ mod clients;
 mod gateway;
 mod history;
 mod host;
+mod keeping;
 mod links;
 mod network;
 mod outage;
@@ -47,6 +48,9 @@ struct Options {
     /// Also have batches kept without a receipt, verifiers lose their shares, and nodes seal late.
     #[arg(long, conflicts_with = "outage")]
     lanes: bool,
+    /// Tell stories of short credit, locks, duplicates, lost sectors and very long outages.
+    #[arg(long, conflicts_with_all = ["terms", "outage", "lanes"])]
+    keeping: bool,
     /// Run only this seed, in this process, and print its digest and what it reached.
     #[arg(long)]
     seed: Option<u64>,
@@ -74,6 +78,7 @@ fn run_one(seed: u64, options: &Options) -> bool {
     tracing_subscriber::fmt().with_ansi(false).with_writer(writer).init();
     let outcome = match options.outage {
         true => run::run_outage(seed, options.trace),
+        false if options.keeping => keeping::run(seed, options.trace),
         false => run::run(seed, options.terms, options.lanes, options.trace),
     };
     outcome.inspect(|report| println!("{report}")).inspect_err(|why| eprintln!("{why}")).is_ok()
@@ -87,6 +92,7 @@ fn run_many(options: &Options) -> bool {
         command.arg(format!("--seed={seed}")).args(options.terms.then_some("--terms"));
         command.args(options.outage.then_some("--outage"));
         command.args(options.lanes.then_some("--lanes"));
+        command.args(options.keeping.then_some("--keeping"));
         (seed, command.output().expect("it can start itself"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();

@@ -18,36 +18,37 @@ use crate::outage::Outage;
 use crate::{Millis, host};
 
 const STEP_MS: Millis = 10;
-const KEYS: usize = 6;
+pub(crate) const KEYS: usize = 6;
 const STORM_MS: Millis = 60_000;
 const WINDOW_SLOTS: u32 = 10;
 /// A quarter of it is longer than any one fault keeps both gateways from their jobs.
 const SHORT_TERM_WINDOWS: u32 = 32;
+const LONG_TERM_WINDOWS: u32 = 10_000;
 const LONGEST_FAULT_MS: Millis = 12_000;
 /// With no fault, what takes longer than this never happens.
 const PATIENCE_MS: Millis = 180_000;
 
-struct Run {
-    network: Network,
+pub(crate) struct Run {
+    pub(crate) network: Network,
     links: Links,
-    machines: [Machine; 2],
-    history: Shared,
+    pub(crate) machines: [Machine; 2],
+    pub(crate) history: Shared,
     /// An old copy of a catalogue.
     backup: PathBuf,
 }
 
-struct Machine {
-    folders: Folders,
-    gateway: Option<Gateway>,
+pub(crate) struct Machine {
+    pub(crate) folders: Folders,
+    pub(crate) gateway: Option<Gateway>,
     /// Until then it is down, or paused if it has a gateway.
-    idle_until: Millis,
+    pub(crate) idle_until: Millis,
 }
 
 /// How often things happen, on average.
-struct Pace {
-    write_ms: Option<Millis>,
-    read_ms: Millis,
-    fault_ms: Millis,
+pub(crate) struct Pace {
+    pub(crate) write_ms: Option<Millis>,
+    pub(crate) read_ms: Millis,
+    pub(crate) fault_ms: Millis,
 }
 
 /// Gives what the run reached, or the promise that it broke.
@@ -58,7 +59,8 @@ pub(crate) fn run(
     is_traced: bool,
 ) -> Result<String, String> {
     let folder = new_folder();
-    let mut run = Run::new(folder.path(), has_short_terms, seed.is_multiple_of(2));
+    let term_windows = if has_short_terms { SHORT_TERM_WINDOWS } else { LONG_TERM_WINDOWS };
+    let mut run = Run::new(folder.path(), term_windows, seed.is_multiple_of(2));
     run.open(is_traced)?;
 
     run.network.lanes.misses = if has_lane_faults { 0.15 } else { 0.0 };
@@ -94,7 +96,7 @@ pub(crate) fn run(
 pub(crate) fn run_outage(seed: u64, is_traced: bool) -> Result<String, String> {
     let [is_copied, is_sudden] = [1, 2].map(|bit| seed & bit != 0);
     let folder = new_folder();
-    let mut run = Run::new(folder.path(), false, !is_copied);
+    let mut run = Run::new(folder.path(), LONG_TERM_WINDOWS, !is_copied);
     let serve = |run: &mut Run, duration: Millis| {
         for _ in 0..duration / STEP_MS {
             run.send_requests(Some(1500), 200);
@@ -136,13 +138,13 @@ pub(crate) fn run_outage(seed: u64, is_traced: bool) -> Result<String, String> {
 }
 
 /// Random names would be the same for all who run one seed at once.
-fn new_folder() -> tempfile::TempDir {
+pub(crate) fn new_folder() -> tempfile::TempDir {
     let prefix = format!("storesim-{}-", std::process::id());
     tempfile::TempDir::with_prefix(prefix).expect("a temporary folder")
 }
 
 impl Run {
-    fn new(folder: &Path, has_short_terms: bool, shares_a_catalogue: bool) -> Self {
+    pub(crate) fn new(folder: &Path, term_windows: u32, shares_a_catalogue: bool) -> Self {
         let profile = Profile {
             insecure: true,
             seal: seal::Params::new(64 << 10, 1).expect("a power of two"),
@@ -152,7 +154,7 @@ impl Run {
             open_windows: 3,
             // So that no small file's price is lost in rounding.
             prices: Prices { segment_window: Credits(1000), ..Profile::rig().prices },
-            term_windows: if has_short_terms { SHORT_TERM_WINDOWS } else { 10_000 },
+            term_windows,
             ..Profile::rig()
         };
         let tenants_file = folder.join("tenants.toml");
@@ -161,14 +163,19 @@ impl Run {
         let machines = ["first", "second"].map(|name| {
             let data = folder.join(name);
             let shared = if shares_a_catalogue { folder.join("shared") } else { data.clone() };
-            let folders = Folders { data, shared, tenants_file: tenants_file.clone() };
+            let folders = Folders {
+                data,
+                shared,
+                tenants_file: tenants_file.clone(),
+                lost_sectors: Vec::new(),
+            };
             Machine { folders, gateway: None, idle_until: 0 }
         });
         let (network, backup) = (Network::new(profile), folder.join("backup"));
         Self { network, links: Links::default(), machines, history: Shared::default(), backup }
     }
 
-    fn open(&mut self, is_traced: bool) -> Result<(), String> {
+    pub(crate) fn open(&mut self, is_traced: bool) -> Result<(), String> {
         self.history.borrow_mut().is_traced = is_traced;
         self.until("a bucket", |run| {
             run.request(clients::make_bucket);
@@ -208,7 +215,17 @@ impl Run {
         }
     }
 
-    fn go_on(&mut self, duration: Millis, pace: Pace) {
+    /// Sends a request to each gateway that is up.
+    pub(crate) fn request_of_all<F: Future<Output = ()> + 'static>(
+        &self,
+        request: impl Fn(Arc<Store>, Shared) -> F,
+    ) {
+        for gateway in self.machines.iter().flat_map(|machine| &machine.gateway) {
+            gateway.spawn(|store| request(store, self.history.clone()));
+        }
+    }
+
+    pub(crate) fn go_on(&mut self, duration: Millis, pace: Pace) {
         for _ in 0..duration / STEP_MS {
             self.send_requests(pace.write_ms, pace.read_ms);
             if is_time(pace.fault_ms) {
@@ -276,12 +293,16 @@ impl Run {
         }
     }
 
-    fn crash_both(&mut self) {
+    pub(crate) fn crash_both(&mut self) {
         self.machines.iter_mut().for_each(|machine| machine.gateway = None);
     }
 
     /// Looks once a second.
-    fn until(&mut self, what: &str, mut has_come: impl FnMut(&Self) -> bool) -> Result<(), String> {
+    pub(crate) fn until(
+        &mut self,
+        what: &str,
+        mut has_come: impl FnMut(&Self) -> bool,
+    ) -> Result<(), String> {
         let deadline = host::now() + PATIENCE_MS;
         while !has_come(self) {
             if host::now() > deadline {

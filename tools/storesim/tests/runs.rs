@@ -43,6 +43,14 @@ fn batches_that_are_kept_without_a_receipt_lose_no_file_and_revive_none() {
 }
 
 #[test]
+fn files_are_kept_and_none_returns_through_short_credit_holds_duplicates_and_losses() {
+    let reached = run(&["--keeping", "--runs=10"]);
+    for what in ["holds", "changes of credit", "reads in doubt", "sent twice", "sectors lost"] {
+        assert!(reached.contains(what), "no {what} in:\n{reached}");
+    }
+}
+
+#[test]
 fn a_site_starts_again_with_a_verifier_down_and_leaves_no_copy_of_itself_stale() {
     run(&["--outage", "--runs=12"]);
 }

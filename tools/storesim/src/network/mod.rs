@@ -22,9 +22,11 @@ pub(crate) struct Network {
     pub(crate) ledger: Ledger,
     /// No block is made before then.
     pub(crate) halted_until: Millis,
+    /// While it does, renewals stay in the pool.
+    pub(crate) delays_renewals: bool,
     pool: Pool,
     verifiers: Verifiers,
-    nodes: Nodes,
+    pub(crate) nodes: Nodes,
     pub(crate) lanes: Lanes,
 }
 
@@ -42,6 +44,7 @@ impl Network {
         Self {
             ledger,
             halted_until: 0,
+            delays_renewals: false,
             pool: Pool::default(),
             verifiers,
             nodes,
@@ -56,10 +59,16 @@ impl Network {
         }
         self.verifiers.vote(&self.ledger, &self.lanes, &mut self.pool);
         self.nodes.work(&self.ledger, self.lanes.misses > 0.0, &mut self.pool);
-        if !self.pool.0.is_empty() {
-            self.ledger.apply_unchecked(self.ledger.height() + 1, std::mem::take(&mut self.pool.0));
+        let is_due = |it: &mut Signed<Transaction>| !(self.delays_renewals && is_renewal(it));
+        let block = Vec::from_iter(self.pool.0.extract_if(.., is_due));
+        if !block.is_empty() {
+            self.ledger.apply_unchecked(self.ledger.height() + 1, block);
             self.nodes.learn(&self.ledger);
         }
+    }
+
+    pub(crate) fn has_delayed_renewals(&self) -> bool {
+        self.pool.0.iter().any(is_renewal)
     }
 
     pub(crate) fn answer(&mut self, peer: PublicKey, name: &str, request: &[u8]) -> Reply {
@@ -84,6 +93,10 @@ impl Network {
             }
         }
     }
+}
+
+fn is_renewal(transaction: &Signed<Transaction>) -> bool {
+    matches!(transaction.statement.action, Action::Renew { .. })
 }
 
 impl Pool {

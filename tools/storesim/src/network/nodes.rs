@@ -13,7 +13,7 @@ use protocol::calls::tails::{
 };
 use protocol::{
     Action, ChainHash, Committed, LaneId, PadId, PadState, PublicKey, ReplicaId, SealCommit,
-    SecretKey, Signed, Stage,
+    SecretKey, SectorId, Signed, Stage,
 };
 use sim::founding;
 
@@ -22,7 +22,11 @@ use super::{Lanes, Pool, Reply, Request, ask};
 /// How long before it is due a late seal is committed.
 const LATE_SEAL_TICKS: u32 = 2;
 
-pub(super) struct Nodes {
+pub(crate) struct Nodes {
+    /// While they are, nothing can be read.
+    pub(crate) are_away: bool,
+    /// No node has these, although the verifiers have not noticed.
+    pub(crate) lost: Vec<SectorId>,
     keys: Vec<SecretKey>,
     bytes: BTreeMap<DataRoot, Bytes>,
     unclosed: BTreeSet<LaneId>,
@@ -36,7 +40,7 @@ impl Nodes {
     pub(super) fn new(count: usize) -> Self {
         let keys = (0..count).map(|node| founding::key("node", node)).collect();
         let (bytes, unclosed, saved, worked_at) = Default::default();
-        Self { keys, bytes, unclosed, saved, worked_at }
+        Self { are_away: false, lost: Vec::new(), keys, bytes, unclosed, saved, worked_at }
     }
 
     pub(super) fn work(&mut self, ledger: &Ledger, seals_late: bool, pool: &mut Pool) {
@@ -158,6 +162,7 @@ impl Nodes {
         segment: u32,
     ) -> Result<&[Batch], NodeError> {
         let lasting = ledger.answer(&Locate(sector)).flatten();
+        let lasting = lasting.filter(|_| !self.are_away && !self.lost.contains(&sector));
         Ok(lasting.and(self.saved.get(&LaneId { sector, segment })).ok_or(NodeError::NotFound)?)
     }
 }
