@@ -20,6 +20,9 @@ use crate::{Holdup, SaveError};
 
 /// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
 const MAX_FAILURES: u32 = 32;
+/// For this long after such a batch, the next is expected to fail too. It must end, since a load
+/// balancer sends nothing that could show otherwise to a gateway that is not ready.
+const HOPELESS_FOR: Duration = Duration::from_secs(30);
 /// The most lanes that mask one batch at a time.
 const MAX_HEDGES: usize = 3;
 /// Each kept copy is paid for. With this many, a batch waits for one to be sealed and so certified.
@@ -51,6 +54,8 @@ pub(super) struct Flights {
     depth: Depth,
     delivery: Delivery,
     watched_at: Duration,
+    /// When a batch last ran out of tries, unless another has been saved since.
+    gave_up_at: Option<Duration>,
     /// When all three nodes are late the cause is probably common to all lanes, and a second copy would
     /// add to it. So each such batch doubles the wait for the next, and each prompt one halves it.
     backoff: u32,
@@ -150,6 +155,7 @@ impl Flights {
             depth: Depth::new(profile.segment_bytes()),
             delivery: Delivery::default(),
             watched_at: Duration::ZERO,
+            gave_up_at: None,
             backoff: 0,
             slot: profile.slot(),
             challenge_ticks: profile.deadline_ms.div_ceil(profile.slot_ms) + 1,
@@ -415,8 +421,17 @@ impl Flights {
         commands.extend(refused.map(|(id, _)| Command::RefuseBatch(id, error)));
     }
 
-    pub(super) fn refuse_hopeless(&mut self, commands: &mut Vec<Command>) {
-        self.refuse(SaveError::Refused, |it| it.history.failures >= MAX_FAILURES, commands);
+    pub(super) fn refuse_hopeless(&mut self, cx: &mut Context) {
+        let before = self.batches.len();
+        self.refuse(SaveError::Refused, |it| it.history.failures >= MAX_FAILURES, cx.commands);
+        if self.batches.len() < before {
+            self.gave_up_at = Some(cx.now);
+        }
+    }
+
+    /// Whether batches have lately failed in every lane, however good the lanes look.
+    pub(super) fn are_hopeless(&self, now: Duration) -> bool {
+        self.gave_up_at.is_some_and(|at| now < at + HOPELESS_FOR)
     }
 
     pub(super) fn masked(
@@ -482,6 +497,7 @@ impl Flights {
             return;
         };
         if matches!(phase, Phase::Masking(_) | Phase::Certifying(_)) {
+            self.gave_up_at = None;
             to.nodes.iter().for_each(|node| cx.sectors.nodes.forgive(node.key));
             if !is_relayed {
                 observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);

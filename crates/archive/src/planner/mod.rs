@@ -237,7 +237,7 @@ impl Planner {
             tick: self.tick,
         };
         self.flights.watch(cx);
-        self.flights.refuse_hopeless(cx.commands);
+        self.flights.refuse_hopeless(cx);
         let mut unmet = self.flights.resend(cx);
         unmet.extend(self.send_new_batches(now));
         self.shed(!unmet.is_empty(), now);
@@ -271,6 +271,7 @@ impl Planner {
         self.sectors.balance.is_some()
             && self.sectors.obstacle(now).is_none()
             && self.sectors.can_take_more(now)
+            && !self.flights.are_hopeless(now)
     }
 
     /// Whether every upload has been saved or refused.

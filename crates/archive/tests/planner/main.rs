@@ -88,6 +88,7 @@ fn steady(
 }
 
 struct Run {
+    planner: Planner,
     network: Network,
     files: Vec<Progress>,
 }
@@ -130,7 +131,7 @@ impl Run {
             assert!(planner.next_poll() > now, "the planner would spin");
         }
         assert!(planner.is_idle());
-        Self { network, files: files.all }
+        Self { planner, network, files: files.all }
     }
 
     /// How long this tenant's files took that came to this, in ascending order.
@@ -408,6 +409,26 @@ fn files_that_all_need_the_relay_do_not_get_slower_and_slower() {
     let faults = [(Fault::NeedsRelay, START..Duration::MAX)];
     let run = Run::of(one_machine(), 1, &faults, steady(LAB, 30.0, 1000..2000, seconds(60)));
     assert!(run.p99(LAB) <= seconds(1));
+}
+
+#[test]
+fn a_gateway_whose_batches_all_fail_is_not_ready_until_it_is_time_to_try_again() {
+    let (shape, faults) = (one_machine(), [(Fault::BadDisk(0), START..Duration::MAX)]);
+    let mut files = Files::new(shape.profile.segment_bytes());
+    let load = vec![File { tenant: LAB, size_bytes: 1000, arrives: START }];
+    let run = Run::of(Shape { nodes: 3, ..shape }, 1, &faults, load);
+    let refused = START + run.times(LAB, Err(SaveError::Refused))[0];
+    let Run { mut planner, mut network, .. } = run;
+    let ready = loop {
+        let now = network.next_step();
+        assert!(now < refused + seconds(60), "no load balancer would send it another upload");
+        network.step(&mut files).into_iter().for_each(|event| planner.handle(event, now));
+        planner.poll(now).into_iter().for_each(|it| network.carry_out(it, &mut files, now));
+        if planner.is_ready(now) {
+            break now;
+        }
+    };
+    assert!(ready >= refused + seconds(30), "it was ready after {:?}", ready - refused);
 }
 
 #[test]

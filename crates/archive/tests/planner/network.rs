@@ -44,6 +44,8 @@ pub(crate) struct Shape {
 pub(crate) enum Fault {
     Killed(usize),
     Paused(usize),
+    /// The node offers pads, and declines every batch.
+    BadDisk(usize),
     /// The node answers probes, and masks nothing.
     Dawdling(usize),
     /// The node signs, and never answers a first challenge.
@@ -332,6 +334,9 @@ impl Network {
     fn mask(&mut self, to: &Destination, seat: usize) -> Result<(), MaskFailure> {
         if self.has(Fault::Killed(to.nodes[seat].key.0[0].into())) {
             return Err(MaskFailure::NoAnswer);
+        }
+        if self.has(Fault::BadDisk(to.nodes[seat].key.0[0].into())) {
+            return Err(MaskFailure::Declined(NodeError::Disk));
         }
         if to.index == 0 && self.has(Fault::Busy) {
             return Err(MaskFailure::Declined(NodeError::Busy));
