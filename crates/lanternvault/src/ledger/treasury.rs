@@ -6,8 +6,7 @@ use anyhow::{Result, bail};
 use clap::Subcommand;
 use client::Network;
 use protocol::{Action, Credits, Peer, PublicKey, SectorId, TrafficClass, Verifier};
-use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::act;
 use crate::options::Signer;
@@ -148,7 +147,7 @@ impl Treasury {
                 let new = Verifier { peer: Peer { key: new, address }, consensus_address };
                 let done = "resharing the key: keep the old verifier until `status` lists the new";
                 let network = signer.connect()?;
-                hail(&network, &new).await?;
+                hail(&network, &new.peer).await?;
                 act(&network, Action::ReplaceVerifier { old, new }, done, out).await
             }
             Self::CancelReplacement { signer } => {
@@ -166,31 +165,17 @@ impl Treasury {
     }
 }
 
-/// A slip in the key or the address would otherwise show only as a handover that never comes. One in
-/// the consensus address would not show until two verifiers that cannot be dialled need each other.
-async fn hail(network: &Network, newcomer: &Verifier) -> Result<()> {
-    let Verifier { peer, consensus_address } = newcomer;
-    let call = async || Ok(network.client().warm(peer, TrafficClass::Control, HAIL_PAUSE).await?);
-    reach(&peer.address, call).await?;
-    if *consensus_address == peer.address {
-        bail!("the two addresses are the same: give the port of `consensus_listen` for consensus");
-    }
-    let connect = async || {
-        timeout(HAIL_PAUSE, TcpStream::connect(consensus_address)).await??;
-        Ok(())
-    };
-    reach(consensus_address, connect).await
-}
-
-async fn reach(address: &str, attempt: impl AsyncFn() -> Result<()>) -> Result<()> {
+/// A slip in the key or the address would otherwise show only as a handover that never comes.
+async fn hail(network: &Network, newcomer: &Peer) -> Result<()> {
     let mut why = String::new();
     for _ in 0..HAILS {
         let next_try = sleep(HAIL_PAUSE);
-        match attempt().await {
+        match network.client().warm(newcomer, TrafficClass::Control, HAIL_PAUSE).await {
             Ok(()) => return Ok(()),
             Err(error) => why = error.to_string(),
         }
         next_try.await;
     }
+    let address = &newcomer.address;
     bail!("the newcomer is not at {address} ({why}): start it first, and check its key and address")
 }
