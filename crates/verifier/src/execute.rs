@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Block, Blocks, Handle};
@@ -13,7 +12,7 @@ use protocol::Committee;
 use protocol::calls::question::Now;
 use rayon::prelude::*;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::config::members;
 use crate::publish::{Due, Publisher};

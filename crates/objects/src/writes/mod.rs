@@ -412,7 +412,7 @@ impl Writes {
                 () = completion.closed() => return,
             },
             Turn::Needless => Ok(None),
-            Turn::Contended | Turn::Outdated => Err(Failure::Contended),
+            Turn::Contended | Turn::Outdated | Turn::Stale => Err(Failure::Contended),
             Turn::BucketContended => Err(Failure::Busy),
             Turn::NoSuchBucket => Err(Failure::NoSuchBucket),
             Turn::BucketNotEmpty => Err(Failure::BucketNotEmpty),
