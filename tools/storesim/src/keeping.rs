@@ -20,7 +20,7 @@ const AMPLE: Credits = Credits(1 << 50);
 
 /// Gives what the run reached, or the promise that it broke.
 pub(crate) fn run(seed: u64, is_traced: bool) -> Result<String, String> {
-    let stories: [fn(&mut Run) -> Result<(), String>; _] = [
+    let stories = [
         hold_as_grace_begins,
         doubt_and_renew,
         rebuild_among_duplicates,
