@@ -9,3 +9,5 @@
 **Test.** `a_get_that_overlaps_an_rm_does_not_undo_its_record`.
 
 **The cost.** The mark of an `rm` that never arrived now outlasts a `get`, since it may still arrive. A restore fetches that file as before, with its warning.
+
+**What remains.** A second tester showed the same harm where the lab had no receipt for that version when both began. `rm` then has nothing to mark, and `get` keeps the receipt afterwards. The deletion would have to be recorded by its own version, and not beside a receipt.

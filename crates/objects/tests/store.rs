@@ -414,7 +414,7 @@ async fn leave_uncertifiable(standin: &StandIn, folder: &Path) -> Options {
     Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.join("second")) }
 }
 
-/// An open bug, which `docs/reference/known-issues.md` lists.
+/// An open bug, which the README lists.
 #[tokio::test]
 #[should_panic(expected = "a saved file is unavailable")]
 async fn a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify() {
