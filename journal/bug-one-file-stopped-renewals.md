@@ -10,6 +10,8 @@
 
 Marking a bad file in the catalogue was rejected, since that is one more state which some job must remember to visit.
 
+The first version also went on past a file that its tenant could not afford, and then said that nothing was due, so that file got no grace period in that window. A second tester saw this, and `a_pass_that_left_a_file_for_its_price_says_so_at_its_end` holds it.
+
 **The tests** are in `objects/tests/store/renewals.rs`: `a_sector_that_cannot_be_renewed_stops_no_other_files_charge`, `nor_does_it_stop_that_of_another_locked_file` and `an_ended_file_whose_duplicate_cannot_be_read_holds_up_no_renewal`.
 
 **The cost.** A gateway with no credit on the ledger now offers every due sector's renewal in each window, where it gave up after each bucket's first page.

@@ -18,7 +18,11 @@ const FORGOTTEN_AT_ONCE: i64 = 1024;
 /// How far one pass over a bucket has come among the files that have not lapsed, and among those that
 /// have. A file that cannot be renewed stays due, and must not be chosen again in that pass.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Tried([Option<Due>; 2]);
+pub struct Tried {
+    last: [Option<Due>; 2],
+    /// Whether any file was passed over for its price.
+    lacked_credit: bool,
+}
 
 /// What came of asking to renew some of a bucket's files.
 #[derive(Debug, PartialEq, Eq)]
@@ -83,20 +87,26 @@ fn begin(
     }
     let mut due = Vec::new();
     for has_lapsed in [true, false] {
-        let page = dues::due(db, bucket, has_lapsed, due_by, tried.0[usize::from(has_lapsed)])?;
+        let page = dues::due(db, bucket, has_lapsed, due_by, tried.last[usize::from(has_lapsed)])?;
         due.extend(page.into_iter().map(|(file, _)| (file, has_lapsed)));
     }
     if due.is_empty() {
-        return Ok(Reservation::NothingDue);
+        return Ok(if tried.lacked_credit {
+            Reservation::TooLittleCredit
+        } else {
+            Reservation::NothingDue
+        });
     }
     let mut left = intents::spendable(db, &bucket.tenant, intent.credit)?;
+    let count = due.len();
     due.retain(|(file, _)| left.checked_sub(file.price).map(|rest| left = rest).is_some());
+    tried.lacked_credit |= due.len() < count;
     due.truncate(FILES_AT_ONCE);
     if due.is_empty() {
         return Ok(Reservation::TooLittleCredit);
     }
     for &(file, has_lapsed) in &due {
-        tried.0[usize::from(has_lapsed)] = Some(file);
+        tried.last[usize::from(has_lapsed)] = Some(file);
     }
     let due = Vec::from_iter(due.into_iter().map(|(file, _)| file));
     let charge: Credits = due.iter().map(|file| file.price).sum();

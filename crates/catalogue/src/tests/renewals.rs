@@ -11,6 +11,7 @@ use super::*;
 on_both! {
     a_rebuild_in_any_order_finds_the_same_dues_and_charges,
     a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival,
+    a_pass_that_left_a_file_for_its_price_says_so_at_its_end,
     due_files_are_found_without_a_scan,
     a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed,
     of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
@@ -92,6 +93,28 @@ async fn a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival(site: Site)
     assert_eq!(catalogue.newly_due(bucket(), Window(100), None).await.unwrap(), []);
     assert_eq!(catalogue.buckets_due_by(Window(100)).await.unwrap(), [bucket()]);
     assert_eq!(made(begin(100, 100).await).1, [2]);
+}
+
+/// Otherwise that file would get no grace period.
+async fn a_pass_that_left_a_file_for_its_price_says_so_at_its_end(site: Site) {
+    let (catalogue, run) = sharing::join(&site, "here").await;
+    for (version, key) in [(1, "dear"), (2, "cheap")] {
+        catalogue.record(receipt(version, key, file())).await.unwrap();
+    }
+    catalogue
+        .db
+        .write(|db| db.batch("UPDATE dues SET price = 900 WHERE version = 1"))
+        .await
+        .unwrap();
+    let begin = async |tried| {
+        let intent = Intent::bare(run, Name::of_renewals(&bucket()), Credits(100), SectorId(0));
+        catalogue.begin_renewal(bucket(), Window(100), tried, intent).await.unwrap()
+    };
+    let Reservation::Made(version, _, tried) = begin(Tried::default()).await else {
+        panic!("no renewal")
+    };
+    catalogue.record(renewal(version.0 as usize, &[2], 150)).await.unwrap();
+    assert_eq!(begin(tried).await, Reservation::TooLittleCredit);
 }
 
 async fn due_files_are_found_without_a_scan(site: Site) {
