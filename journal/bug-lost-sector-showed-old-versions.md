@@ -12,4 +12,4 @@ A header on the answer was rejected, since stock clients show none. Doubting by 
 
 **Tested by** `a_sector_that_is_given_up_leaves_older_files_in_doubt_until_they_are_saved_again`, in `objects`.
 
-**The cost.** It is large. After a lost sector and a lost catalogue, every older file gives 503 by name until its tenant confirms it, and public buckets are closed. Reads by version id or by receipt go on, and `serve_incomplete_after_s` serves the files as before. A sector that 5031f425 gave up leaves doubts only at the next rebuild.
+**The cost.** It is large. Whenever a start has to give a sector up, even one with an intact catalogue that it cannot know to be whole, every older file gives 503 by name until its tenant confirms it, and public buckets are closed. Reads by version id or by receipt go on, and `serve_incomplete_after_s` serves the files as before. A sector that 5031f425 gave up leaves doubts only at the next rebuild.

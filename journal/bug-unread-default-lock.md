@@ -11,3 +11,7 @@
 **Tested by** `a_file_gets_the_default_lock_that_was_unread_when_it_was_saved`, in `objects`.
 
 **The cost.** Each such lock costs its tenant as much as an empty file. The file shows no lock until the job has run, which is every 15 slots, and is missed if its bucket's settings are changed before then.
+
+A second tester saw that a repeated pass put back a governance retention which its lab had removed. It no longer does, unless the version also has a hold: `a_late_default_that_was_removed_is_not_put_back`.
+
+**What remains.** The note is only in the catalogue. If that is lost again before the job has run, or a standby takes over, the files get no default. `a_file_gets_that_default_although_the_catalogue_is_lost_again_first` is expected to fail. Keeping the horizon in the usage file has not been tried.

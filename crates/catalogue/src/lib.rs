@@ -195,10 +195,10 @@ impl Site {
         matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists())
     }
 
-    /// `None` while the catalogue cannot be read.
+    /// How many `rows` there are, or `None` while the catalogue cannot be read.
     #[cfg(feature = "laboratory")]
-    pub fn count_gaps(&self) -> Option<u64> {
-        let sql = "SELECT count(*) FROM gaps CROSS JOIN bookmark WHERE horizon >= 0";
+    pub fn count(&self, rows: &str) -> Option<u64> {
+        let sql = &format!("SELECT count(*) FROM {rows}");
         let count = || sql::first(&*self.reader()?, sql, (), |row| row.get(0));
         if self.is_missing() { None } else { apart(count).ok()? }
     }

@@ -49,6 +49,12 @@ impl Catalogue {
         self.db.read(move |db| Ok(newest(db, file)?.1)).await
     }
 
+    /// Whether a version has had a lock, and its tenant has removed that.
+    pub async fn was_unlocked(&self, file: Serial) -> Result<bool> {
+        let (set_by, lock) = self.db.read(move |db| newest(db, file)).await?;
+        Ok(set_by != file && lock.until_ms() == 0)
+    }
+
     /// The first of these versions whose lock is [doubted](Self::doubts_lock).
     pub async fn first_lock_in_doubt(&self, files: Vec<Serial>) -> Result<Option<Serial>> {
         if self.doubted_below.get() == Serial::default() {

@@ -50,6 +50,7 @@ impl Retention {
             && let Some(settings) = self.catalogue.settings(&name.bucket).await?
             && settings.version < version
             && let Some(default) = settings.into_settings().object_lock.and_then(|it| it.default)
+            && !self.catalogue.was_unlocked(version).await?
         {
             let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.charged_ms()));
             return self.change_lock((&name, version), &Authority::default(), change).await;

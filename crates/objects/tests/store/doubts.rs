@@ -1,6 +1,6 @@
 //! What a gateway has not read may turn an answer into an error, and never into another answer.
 
-use metadata::lock::{BucketLock, Period};
+use metadata::lock::{BucketLock, Lock, Period};
 use metadata::names::Serial;
 use metadata::settings::Settings;
 use protocol::RetentionMode;
@@ -37,7 +37,10 @@ async fn assert_is_doubted(store: &Store) {
 /// Returns once a rebuild has listed its gaps, and has failed to read one.
 async fn until_it_waits(home: &Path) {
     let site = Site::Sqlite(home.join("catalogue.sqlite"));
-    until("a rebuild", async || site.count_gaps() == Some(1)).await;
+    until("a rebuild", async || {
+        site.count("gaps CROSS JOIN bookmark WHERE horizon >= 0") == Some(1)
+    })
+    .await;
 }
 
 /// Leaves a catalogue that has gone into service without a sector.
@@ -127,4 +130,55 @@ async fn a_file_gets_the_default_lock_that_was_unread_when_it_was_saved() {
         assert_eq!(retention_of("file").await, None);
     })
     .await;
+}
+
+/// Saves "plain" while a default in governance mode is unread. It can then be read.
+async fn save_under_an_unread_default(standin: &StandIn, folder: &Path, home: &Path) {
+    let default = Some((RetentionMode::Governance, Period::Years(3)));
+    let settings = Settings { object_lock: Some(BucketLock { default }), ..Settings::default() };
+    save_and_hide(standin, folder, "", Kind::Settings(settings.into())).await;
+    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(home) };
+    run_with(standin, hasty, async |store| {
+        write(store, "plain", fixtures::file(), Some(b"more bytes")).await;
+    })
+    .await;
+    standin.change(|world| world.lost.clear());
+}
+
+/// The version of "plain" and its lock, once no file is waiting for a default.
+async fn settled_lock(store: &Store, home: &Path) -> (Serial, Lock) {
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    until("the defaults", async || site.count("gaps") == Some(0)).await;
+    let version = Serial(claim_of(store, "plain").await.entry.label.version.cast_signed());
+    (version, store.reads.lock(version).await.unwrap())
+}
+
+#[tokio::test]
+async fn a_late_default_that_was_removed_is_not_put_back() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("second");
+    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    run(&standin, &home, async |store| {
+        let (version, lock) = settled_lock(store, &home).await;
+        assert!(lock.retention.is_some());
+        let (name, remove) =
+            (fixtures::bucket().key("plain"), |_| Ok::<_, Failure>(Lock::default()));
+        store.retention.change_lock((&name, version), &Authority::default(), remove).await.unwrap();
+    })
+    .await;
+    let another_pass = "INSERT INTO gaps VALUES (0, 4294967294, 4294967294, 0, -1)";
+    Site::Sqlite(home.join("catalogue.sqlite")).run_sql(another_pass).unwrap();
+    let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
+    assert_eq!(lock.retention, None);
+}
+
+/// An open bug, which `docs/reference/known-issues.md` lists.
+#[tokio::test]
+#[should_panic(expected = "a file has escaped its default lock")]
+async fn a_file_gets_that_default_although_the_catalogue_is_lost_again_first() {
+    let (standin, folder) = start(3).await;
+    save_under_an_unread_default(&standin, folder.path(), &folder.path().join("second")).await;
+    let home = folder.path().join("third");
+    let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
+    assert!(lock.retention.is_some(), "a file has escaped its default lock");
 }
