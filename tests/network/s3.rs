@@ -9,6 +9,8 @@ use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
+use crate::endings::lose_the_catalogue;
+use crate::gateway_faults::s3api;
 
 pub(crate) fn config(rig: &Rig) -> gateway::Config {
     daemon::read_config(rig.gateways()[0].file("config.toml").as_ref()).unwrap()
@@ -181,6 +183,29 @@ async fn an_older_request_undoes_no_answer_and_a_revoked_key_changes_nothing() {
 #[tokio::test]
 async fn a_write_rests_on_no_tags_lock_or_bucket_that_has_changed() {
     boto_halting("premises").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "NoSuchUpload")]
+async fn an_acknowledged_part_outlives_the_catalogue() {
+    let rig = three_nodes().start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let begun = s3api(&rig, "create-multipart-upload", &["--key=key"]).await;
+    let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
+    s3api(&rig, "upload-part", &["--key=key", &id, "--part-number=1"]).await;
+    lose_the_catalogue(&rig).await;
+    assert_eq!(s3api(&rig, "list-parts", &["--key=key", &id]).await["Parts"][0]["PartNumber"], 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the resend is refused")]
+async fn a_resend_needs_only_the_credit_for_a_copy() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(100_000));
+    rig.save("file", &bytes).await;
+    let (_, poor) = rig.add_tenant("poor", Credits(usage(&rig).spent.0 * 3 / 2));
+    poor.ensure_bucket(BUCKET).await.unwrap();
+    poor.put(BUCKET, "file", bytes.clone()).await.unwrap();
+    poor.put(BUCKET, "file", bytes).await.expect("the resend is refused");
 }
 
 /// Runs cases that can halt the ledger.
