@@ -72,6 +72,14 @@ impl Month {
         Self(date.year() as u32 * 12 + date.month() as u32 - 1)
     }
 
+    /// The time nearest to `wanted_ms` that is in no month before that of `unix_ms`.
+    pub fn clamp_time(wanted_ms: i64, unix_ms: i64) -> i64 {
+        const DAY_MS: i64 = 24 * 3600 * 1000;
+        let time = Timestamp::from_millisecond(unix_ms).unwrap_or(Timestamp::MAX);
+        let days = i64::from(TimeZone::UTC.to_datetime(time).day()) - 1;
+        wanted_ms.max((unix_ms / DAY_MS - days) * DAY_MS)
+    }
+
     pub fn now() -> Self {
         Self::of(now_ms())
     }
@@ -146,6 +154,13 @@ impl TryFrom<String> for Month {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_is_moved_back_no_further_than_the_start_of_its_month() {
+        let february_ms = 31 * 24 * 3600 * 1000;
+        let clamp = |wanted_ms: i64| Month::clamp_time(wanted_ms, february_ms + 200_000_000);
+        assert_eq!([5, february_ms + 5].map(clamp), [february_ms, february_ms + 5]);
+    }
 
     #[test]
     fn a_month_ends_at_midnight_in_utc_and_is_written_in_one_way() {

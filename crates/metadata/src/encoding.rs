@@ -24,7 +24,6 @@ pub(crate) enum EncodedKind {
     LockingSettings(Box<Settings>, BucketLock),
     Lock(LockRecord),
     LockedRenewal(Vec<(Serial, LockRecord)>),
-    BackdatedFile(File, Lock, Vec<EncryptedPart>, i64),
 }
 
 impl From<Kind> for EncodedKind {
@@ -32,10 +31,6 @@ impl From<Kind> for EncodedKind {
         match kind {
             Kind::Bucket => Self::Bucket,
             Kind::Deletion => Self::Deletion,
-            Kind::File(mut file @ File { saved_ms: Some(saved_ms), .. }) => {
-                let (lock, encryption) = (file.lock, std::mem::take(&mut file.encryption));
-                Self::BackdatedFile(file, lock, encryption, saved_ms)
-            }
             Kind::File(file) if file.lock == Lock::default() && file.encryption.is_empty() => {
                 Self::File(file)
             }
@@ -65,9 +60,6 @@ impl From<EncodedKind> for Kind {
             EncodedKind::File(file) => Self::File(file),
             EncodedKind::ProtectedFile(file, lock, encryption) => {
                 Self::File(File { lock, encryption, ..file })
-            }
-            EncodedKind::BackdatedFile(file, lock, encryption, saved_ms) => {
-                Self::File(File { lock, encryption, saved_ms: Some(saved_ms), ..file })
             }
             EncodedKind::Tags(file, tags) => Self::Tags { file, tags },
             EncodedKind::Settings(settings) => Self::Settings(settings),

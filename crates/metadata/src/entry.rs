@@ -16,8 +16,7 @@ use crate::settings::Settings;
 /// One write.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
-    /// For people and `sync` only: a file has the time at which its upload began.
-    /// Writes are ordered by their serials.
+    /// For people only. Writes are ordered by their serials.
     pub modified_ms: i64,
     /// What the tenant paid.
     pub charge: Credits,
@@ -96,10 +95,6 @@ pub struct File {
     /// [`Kind`] encodes this too.
     #[serde(skip)]
     pub encryption: Vec<EncryptedPart>,
-    /// When it was saved and charged for, if its upload began in an earlier month. Its [`Kind`]
-    /// encodes this too.
-    #[serde(skip)]
-    pub saved_ms: Option<i64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,11 +113,6 @@ enum Stored {
 }
 
 impl Metadata {
-    /// A time in the month whose statement has its charge.
-    pub fn charged_ms(&self) -> i64 {
-        self.kind.file().and_then(|file| file.saved_ms).unwrap_or(self.modified_ms)
-    }
-
     pub fn into_label(self, name: Name, version: Serial) -> Label {
         let Name { bucket: Bucket { tenant, name: bucket }, key } = name;
         let metadata = codec::encode(&Stored::First(self));
@@ -152,12 +142,9 @@ impl Kind {
     /// Without what differs between a write and its retry.
     pub fn as_requested(&self) -> Self {
         match self.clone() {
-            Self::File(file) => Self::File(File {
-                lock: file.lock.as_requested(),
-                encryption: Vec::new(),
-                saved_ms: None,
-                ..file
-            }),
+            Self::File(file) => {
+                Self::File(File { lock: file.lock.as_requested(), encryption: Vec::new(), ..file })
+            }
             kind => kind,
         }
     }
@@ -199,15 +186,6 @@ mod tests {
     use super::*;
     use crate::checksum::Algorithm;
     use crate::lock::{BucketLock, Period};
-
-    #[test]
-    fn a_file_from_an_upload_of_an_earlier_month_keeps_when_it_was_charged() {
-        let kind = Kind::File(File { saved_ms: Some(9), ..File::default() });
-        assert_eq!(kind.as_requested(), Kind::File(File::default()));
-        let entry = Metadata { modified_ms: 1, charge: Credits(5), kind, rent: None };
-        let stored: Metadata = codec::decode(&codec::encode(&entry)).unwrap();
-        assert_eq!((stored.modified_ms, stored.charged_ms()), (1, 9));
-    }
 
     #[test]
     fn the_first_format_never_changes() {

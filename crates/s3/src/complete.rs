@@ -194,7 +194,6 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         tags: plan.tags,
         depositor: plan.depositor,
         lock: plan.lock,
-        saved_ms: None,
     }
 }
 

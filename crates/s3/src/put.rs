@@ -85,7 +85,6 @@ impl Api {
             upload: None,
             tags,
             depositor,
-            saved_ms: None,
             lock,
             encryption: encryption.into_iter().collect(),
         };

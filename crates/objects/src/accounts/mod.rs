@@ -114,6 +114,11 @@ impl Accounts {
         Rent { paid: self.schedule.first_paid(self.leadership.window()), renewal_price }
     }
 
+    /// The age, in whole windows, of a file that was saved with this rent.
+    pub(crate) fn time_since_saving(&self, rent: Rent) -> std::time::Duration {
+        self.profile.window() * self.rent(0).paid.0.saturating_sub(rent.paid.0)
+    }
+
     fn price_of_bytes(&self, size_bytes: u64) -> Credits {
         let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
         let bytes = u128::from(size_bytes.max(self.least_billed_bytes));

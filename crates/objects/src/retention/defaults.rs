@@ -52,7 +52,7 @@ impl Retention {
             && let Some(default) = settings.into_settings().object_lock.and_then(|it| it.default)
             && !self.catalogue.was_unlocked(version).await?
         {
-            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.charged_ms()));
+            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.modified_ms));
             return self.change_lock((&name, version), &Authority::default(), change).await;
         }
         Ok(())

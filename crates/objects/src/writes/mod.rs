@@ -431,15 +431,7 @@ impl Writes {
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
         let Priced {
-            intent,
-            authority,
-            mut kind,
-            mut content,
-            reused,
-            set_aside,
-            place,
-            began_ms,
-            ..
+            intent, authority, kind, mut content, reused, set_aside, place, began_ms, ..
         } = write;
         let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
@@ -454,12 +446,10 @@ impl Writes {
             // A later date would have `sync` skip an edit that was made during the upload. Clients
             // compare whole seconds.
             let began_ms = began_ms.unwrap_or(saved_ms);
-            if let Kind::File(file) = &mut kind
-                && (upload.is_some() || began_ms / 1000 < saved_ms / 1000)
-            {
+            if kind.file().is_some() && (upload.is_some() || began_ms / 1000 < saved_ms / 1000) {
                 let date = Box::pin(self.catalogue.date_for((&name, version), upload, began_ms));
-                modified_ms = date.await?.unwrap_or(saved_ms);
-                file.saved_ms = (Month::of(modified_ms) < Month::of(saved_ms)).then_some(saved_ms);
+                // Statements go by this date too, and a month that is over must not change.
+                modified_ms = Month::clamp_time(date.await?.unwrap_or(saved_ms), saved_ms);
             }
             let drafts = match reused {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,

@@ -16,7 +16,7 @@ use crate::failure::Failure;
 const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
 /// A tenant may abort this many uploads more than all its credit would ever have bought empty files.
 const SPARE_ABORTS: u64 = 8;
-pub(super) const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
+const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
 
 impl Writes {
     pub async fn begin_upload(

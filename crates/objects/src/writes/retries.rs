@@ -13,7 +13,6 @@ use protocol::Receipt;
 use tokio::time::timeout;
 
 use super::Writes;
-use super::multipart::UPLOAD_LIFE_MS;
 use super::spool::Staged;
 use crate::failure::Failure;
 
@@ -64,7 +63,7 @@ impl Writes {
         newest: Option<Version>,
         bodies: &[Staged],
     ) -> Option<Vec<Draft>> {
-        let newest = newest.filter(is_recent)?;
+        let newest = newest.filter(|it| self.is_recent(it))?;
         let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
         if !saved.eq(bodies.iter().map(|body| body.blake3)) {
             return None;
@@ -129,17 +128,15 @@ impl Writes {
     }
 
     pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
-        self.catalogue.version(name, None).await.ok()?.filter(is_recent)
+        self.catalogue.version(name, None).await.ok()?.filter(|it| self.is_recent(it))
     }
-}
 
-/// A file's date is when its upload began, so this allows for the longest that it can have taken.
-fn is_recent(version: &Version) -> bool {
-    let sending_ms = version.file().map_or(0, |file| match file.upload {
-        Some(_) => UPLOAD_LIFE_MS,
-        None => (1e3 * file.size_bytes as f64 / SLOW_READ_RATE) as i64,
-    });
-    now_ms() - version.metadata.modified_ms < RECENT_MS + sending_ms
+    /// A file's date is when its upload began, so a long one's age must come from its rent.
+    fn is_recent(&self, version: &Version) -> bool {
+        let age = version.metadata.rent.map(|rent| self.accounts.time_since_saving(rent));
+        now_ms() - version.metadata.modified_ms < RECENT_MS
+            || age.is_some_and(|age| age.as_millis() <= RECENT_MS as u128)
+    }
 }
 
 /// Whether a read begins at once, and ends well in the time that a slow link needs.
