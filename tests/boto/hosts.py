@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
-from lab import ENDPOINT, KEY, Lab
+from lab import ENDPOINT, KEY, Lab, send
 
 GATEWAY = urlsplit(ENDPOINT)
 resolve = socket.getaddrinfo
@@ -54,6 +54,12 @@ class ByDefault(Hosts):
         at("archive.lab.test", "path").create_bucket(Bucket="archive")
         self.assert_works("archive.lab.test")
         self.assert_harmless("archive.lab.test", "archive")
+
+    def test_a_stranger_learns_of_no_bucket_from_the_host(self) -> None:
+        self.s3.create_bucket(Bucket="secret")
+        self.put("a", b"public")
+        self.call("put_bucket_acl", ACL="public-read")
+        self.assertEqual(send("GET", f"/{self.bucket}/a", {"Host": "secret.lab.test"}), (200, b"public"))
 
     def test_a_listing_shows_that_a_doubtful_host_is_an_endpoint(self) -> None:
         at("eu.s3.lab.test", "path").list_objects(Bucket=self.bucket)

@@ -70,10 +70,12 @@ impl Api {
                 break;
             }
             let bucket = Bucket { tenant: caller.tenant.clone(), name: name.into() };
+            // The answer must not tell of a bucket that the caller cannot see.
+            let may_see = !caller.is_anonymous() && caller.scope.reaches(name);
             if known.contains(rest)
                 || rest == "localhost"
                 || rest.starts_with("s3.")
-                || self.store.reads.has_ever_had(&bucket).await?
+                || (may_see && self.store.reads.has_ever_had(&bucket).await?)
             {
                 return Err(s3_error!(
                     InvalidRequest,
