@@ -10,6 +10,8 @@
 
 A header on the answer was rejected, since stock clients show none. Doubting by paid time, as for tombstones that have ended, would have stopped all charges, and the next renewal would have lifted it.
 
+The first version doubted an intact catalogue too, as a second tester found: `a_catalogue_that_is_known_to_be_intact_doubts_nothing_for_a_lost_sector`.
+
 **Tested by** `a_sector_that_is_given_up_leaves_older_files_in_doubt_until_they_are_saved_again`, in `objects`.
 
-**The cost.** It is large. Whenever a start has to give a sector up, even one with an intact catalogue that it cannot know to be whole, every older file gives 503 by name until its tenant confirms it, and public buckets are closed. Reads by version id or by receipt go on, and `serve_incomplete_after_s` serves the files as before. A sector that 5031f425 gave up leaves doubts only at the next rebuild.
+**The cost.** It is large. Unless its witness shows that the catalogue is intact, which it cannot after a reboot or with several gateways, a start that gives a sector up leaves doubts. Every older file gives 503 by name until its tenant confirms it, and public buckets are closed. Reads by version id or by receipt go on, and `serve_incomplete_after_s` serves the files as before. A sector that 5031f425 gave up leaves doubts only at the next rebuild.

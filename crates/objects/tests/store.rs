@@ -65,6 +65,15 @@ async fn run_with<T>(
     options: Options,
     work: impl AsyncFnOnce(&Store) -> T,
 ) -> T {
+    run_witnessed(standin, options, None, work).await
+}
+
+async fn run_witnessed<T>(
+    standin: &StandIn,
+    options: Options,
+    witness: Option<catalogue::Witness>,
+    work: impl AsyncFnOnce(&Store) -> T,
+) -> T {
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
     let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
@@ -94,7 +103,7 @@ async fn run_with<T>(
     };
     tokio::select! {
         done = working => done,
-        why = store.serve(&mut jobs, None, || opened.notify_one()) => panic!("it ended: {why}"),
+        why = store.serve(&mut jobs, witness, || opened.notify_one()) => panic!("it ended: {why}"),
         never = ticking => never,
     }
 }

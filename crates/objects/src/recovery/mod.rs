@@ -98,7 +98,7 @@ impl Recovery {
 
     /// Settles every write that was ever begun under our key, except those in segments that cannot
     /// be read, which leave the catalogue incomplete. No other run may be level.
-    async fn settle_all(&self, retired: Vec<RunId>) -> Result<(), CatchUpError> {
+    async fn settle_all(&self, retired: Vec<RunId>, is_intact: bool) -> Result<(), CatchUpError> {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
         let statement = self.note_missed_entries(&survey).await?;
@@ -107,11 +107,11 @@ impl Recovery {
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
-        let mut gaps = self.fill_gaps().await?;
+        let mut gaps = self.fill_gaps(is_intact).await?;
         let deadline = Instant::now() + self.wait_for_gaps;
         while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
-            gaps = self.fill_gaps().await?;
+            gaps = self.fill_gaps(is_intact).await?;
         }
         if !gaps.is_empty() {
             tracing::error!(
@@ -273,7 +273,7 @@ impl Recovery {
     pub(crate) async fn retry_gaps(&self) -> Result<(), CatchUpError> {
         if self.leadership.is_leader()
             && self.catalogue.incomplete().is_some()
-            && self.fill_gaps().await?.is_empty()
+            && self.fill_gaps(false).await?.is_empty()
         {
             tracing::info!("every sector has now been read, so the catalogue is complete");
         }
@@ -281,14 +281,19 @@ impl Recovery {
     }
 
     /// Tries each gap once, and returns those that remain.
-    async fn fill_gaps(&self) -> Result<Vec<Gap>, CatchUpError> {
+    async fn fill_gaps(&self, is_intact: bool) -> Result<Vec<Gap>, CatchUpError> {
         self.catalogue
             .doubt_files_paid_before(self.statements.read().await?.doubted_before)
             .await?;
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        self.read_back(gaps, |gap, attempt| self.narrow_gap(gap, attempt)).await?;
+        let narrow = |gap: Gap, mut attempt: Attempt| {
+            // An intact catalogue has every write that was acknowledged since it went into service.
+            attempt.is_given_up &= !is_intact || gap.horizon.is_some();
+            self.narrow_gap(gap, attempt)
+        };
+        self.read_back(gaps, narrow).await?;
         Ok(self.catalogue.gaps().await?)
     }
 
@@ -346,7 +351,10 @@ impl Recovery {
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         let usual_wait = sleep(USUAL_WAIT);
-        let settle = future::try_join(self.settle_all(retired), self.until_tick(first_tick));
+        let settle = future::try_join(
+            self.settle_all(retired, intact.is_some()),
+            self.until_tick(first_tick),
+        );
         match future::try_select(pin!(outwait), pin!(settle))
             .await
             .map_err(|it| it.factor_first().0)?

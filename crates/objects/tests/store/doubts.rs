@@ -182,3 +182,26 @@ async fn a_file_gets_that_default_although_the_catalogue_is_lost_again_first() {
     let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
     assert!(lock.retention.is_some(), "a file has escaped its default lock");
 }
+
+#[tokio::test]
+async fn a_catalogue_that_is_known_to_be_intact_doubts_nothing_for_a_lost_sector() {
+    let (standin, folder) = start(3).await;
+    let (home, owner) = (folder.path().join("gateway"), folder.path().display().to_string());
+    let witness = || Some(catalogue::Witness::of(&owner).unwrap());
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let lost = run_witnessed(&standin, options_in(&home), witness(), async |store| {
+        write(store, "lost", fixtures::file(), Some(b"more bytes")).await;
+        claim_of(store, "lost").await.record.place.sector
+    });
+    let lost = lost.await;
+    standin.change(|world| _ = world.lost.insert(lost));
+    let without = Options { lost_sectors: vec![lost], ..options_in(&home) };
+    run_witnessed(&standin, without, witness(), async |store| {
+        assert_eq!(contents(store, &["file"]).await.0, [Some(b"some bytes".to_vec())]);
+    })
+    .await;
+}
