@@ -178,7 +178,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_file_that_shrinks_while_it_is_sent_is_not_taken_for_a_broken_link() {
-        resize_while_sent(FILE_BYTES - 1).await;
+        resize_while_sent(FILE_BYTES / 2).await;
     }
 
     async fn resize_while_sent(size_bytes: usize) {
