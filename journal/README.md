@@ -251,3 +251,91 @@ These are fixed, or went with the code that had them:
 - [Busy nodes cost a gateway its sectors](bug-busy-nodes-cost-sectors.md)
 - [Performance before lanes](performance-before-lanes.md)
 - [A real day on lanes, and the way to the peak hour](a-real-day-on-lanes.md)
+- [An audit said that files were renewed, for a lab with no credit](bug-audit-guessed-at-renewal.md)
+- [`audit` passed while the lab's own receipt read nothing](bug-audit-passed-a-dead-receipt.md)
+- [A file on a backup from just after its receipt was lost with the catalogue](bug-backup-before-the-certificate.md)
+- [A segment on a bad block was never healed](bug-bad-block-never-healed.md)
+- [Brief legal holds kept a file almost free](bug-brief-holds-kept-a-file-free.md)
+- [A bucket was deleted while a version in it was being locked](bug-bucket-deleted-with-a-lock.md)
+- [The way back from a fork ruined the good folders](bug-checkpoint-of-a-fork.md)
+- [Three stock clients mistake a refusal](bug-clients-mistake-a-refusal.md)
+- [A copy of a named version published a withdrawn file again](bug-copy-undid-a-change-of-tags.md)
+- [A damaged local backup was never mended](bug-damaged-local-backup.md)
+- [An evicted node with the last copy was no source](bug-departed-node-was-no-source.md)
+- [A key with `/./` in it has no receipt for the lab](bug-dot-in-a-key.md)
+- [A gateway that started early on the new release could not go back](bug-early-gateway-migrates.md)
+- [A test took a file whose proofs were excused for one whose holders had failed](bug-excused-is-not-failed.md)
+- [One failing disk stopped every upload](bug-failing-disk-stopped-all-uploads.md)
+- [A test that failed in CI left too little to find the cause](bug-failures-left-no-evidence.md)
+- [A file escaped a default that was set while its body arrived](bug-file-escaped-the-default-lock.md)
+- [The forecast of a lab's credit left out its locked files](bug-forecast-left-out-locks.md)
+- [Verifiers forked while most nodes were away](bug-fork-while-most-nodes-were-away.md)
+- [`get` destroyed edits that were saved nowhere](bug-get-destroyed-unsaved-edits.md)
+- [`get` merged two files on a disk that ignores case](bug-get-merged-names-on-exfat.md)
+- [A `get` that overlapped an `rm` erased the record of the deletion](bug-get-undid-the-record-of-an-rm.md)
+- [A disk that was away for a window left two replicas for good](bug-given-up-replica-never-passed.md)
+- [One badly signed request took 500 MB](bug-header-signed-many-times.md)
+- [One hung disk stopped reads from a node's sound disks](bug-hung-disk-stopped-all-reads.md)
+- [Idle payers can hold every pad](bug-idle-payers-hold-every-pad.md)
+- [`mc mv` deleted a file whose copy had failed](bug-late-error-looked-like-a-copy.md)
+- [A lane can close without a receipt's batch when its witnesses are late](bug-late-witness-of-a-lane.md)
+- [`layout` let one machine hold all three copies of a file](bug-layout-put-all-copies-on-one-machine.md)
+- [A file that was locked as its grace period began was never renewed](bug-locked-as-its-grace-began.md)
+- [One node that is alone in its region can stop all uploads](bug-lone-node-stops-all-uploads.md)
+- [A stranger's long query stalled the gateway](bug-long-query-stalled-the-gateway.md)
+- [An honest vote could be taken for a forgery](bug-long-vote-taken-for-forged.md)
+- [After `lost_sectors`, an overwritten version got a plain 200](bug-lost-sector-showed-old-versions.md)
+- [The guide's nginx settings gave two wrong answers](bug-nginx-settings.md)
+- [A node started empty on its bare mount point](bug-node-started-on-its-bare-mount-point.md)
+- [Attaching an old disk erased a node's sound segments](bug-old-disk-erased-sound-copies.md)
+- [An old `data_dir` in `extra_disks` did not give back its tails](bug-old-first-disk-hid-its-tails.md)
+- [A file that had once been doubted was never renewed again](bug-once-doubted-never-renewed.md)
+- [One file or sector stopped other files' renewals](bug-one-file-stopped-renewals.md)
+- [One tenant erased another's access log](bug-one-lab-erased-another-s-log.md)
+- [95 keys of metadata, and an accented download name, were refused](bug-ordinary-headers-were-refused.md)
+- [Behind a proxy, `put` did not outlast a gateway's restart](bug-put-gave-up-behind-a-proxy.md)
+- [`put` fails at once if the gateway is down when it begins](bug-put-gives-up-at-its-start.md)
+- [A put joined an earlier one that lacked its lock](bug-put-joined-one-without-its-lock.md)
+- [`put` sent a file that had shrunk again and again](bug-put-looped-on-a-shrunken-file.md)
+- [`put` replaces an SSE-C file that appears after it has begun](bug-put-replaces-a-new-sse-c-file.md)
+- [rclone left an SSE-C file's MD5 in the catalogue and the receipt](bug-rclone-left-the-md5-of-an-sse-c-file.md)
+- [`rclone --metadata` restored the wrong permissions](bug-rclone-misread-modes.md)
+- [Read-only mode served a deleted file that its catalogue doubted](bug-read-only-served-a-doubted-file.md)
+- [A node refused a disk that could still be read](bug-readable-disk-was-refused.md)
+- [A gateway said that it was ready while every upload failed](bug-ready-while-every-batch-fails.md)
+- [A file got its receipt from three nodes that were all failing](bug-receipt-from-failing-nodes.md)
+- [A lab's receipt stopped reading a file that it still paid for](bug-receipt-outlived-by-its-duplicate.md)
+- [`receipts --data` passed bytes that were saved nowhere](bug-receipts-passed-unsaved-bytes.md)
+- [Rot in a filling segment cost two windows](bug-recheck-of-a-filling-segment.md)
+- [Behind nginx, one lab's refused uploads gave every lab 502](bug-refused-uploads-looked-like-a-dead-gateway.md)
+- [The relay cannot begin a new lane](bug-relay-cannot-begin-a-lane.md)
+- [Each relayed batch made the next one slower](bug-relay-slows-itself.md)
+- [A statement listed every renewal under "(refunds)"](bug-renewals-listed-as-refunds.md)
+- [An honest repairer's pay goes to the treasury](bug-repairers-pay-goes-to-the-treasury.md)
+- [A repeated put or a copy got SlowDown while new puts waited](bug-repeated-put-gets-slowdown.md)
+- [A late retry of an SSE-C part failed a correct completion](bug-resent-part-failed-a-completion.md)
+- [After one copy, a restart searched the whole archive](bug-restart-after-a-copy.md)
+- [A retry at another gateway paid in full twice](bug-retry-at-another-gateway-paid-twice.md)
+- [A returning node's rotten copies cost it the collateral on its sound ones](bug-rotten-copies-forfeited-sound-ones.md)
+- [Rot in a lent pad costs an honest node a window](bug-rotten-pad-costs-a-window.md)
+- [After an interrupted `rm -r` and its rerun, a restore brought files back](bug-second-rm-left-files-to-restore.md)
+- [Credit that a lock had set aside kept unpaid files for nothing](bug-set-aside-kept-unpaid-files.md)
+- [A second shard in the same `shared_dir` erased the first one's parts](bug-shard-erased-another-shards-parts.md)
+- [`status` went back a window while the verifiers were split](bug-status-goes-back.md)
+- [The treasury's close of a stranded lane can drop a receipt](bug-stranded-lane-overrules-a-node.md)
+- [`aws s3 sync` never sent an edit that was made during an upload](bug-sync-skipped-an-edit-during-the-upload.md)
+- [A rebuild tied a sound file to its duplicate in a lost sector](bug-tied-to-a-lost-duplicate.md)
+- [A sector counts as under-replicated after its node has passed again](bug-under-replicated-after-passing-again.md)
+- [A crashed node's last copy was refused](bug-unmarked-batch-spoilt-an-offer.md)
+- [Verifiers answered from the past before their secrets were mounted](bug-unmounted-secrets.md)
+- [A verifier is seated at a consensus address that nobody can reach](bug-unreachable-consensus-address.md)
+- [An upload escaped a default lock that was in an unread sector](bug-unread-default-lock.md)
+- [An unread sector that had ended was taken for one that had been read](bug-unread-sector-that-ended.md)
+- [A gateway's own unused lanes held every pad, and a large file got SlowDown](bug-unused-lanes-pin-every-pad.md)
+- [A presigned upload link removed a legal hold](bug-upload-link-ended-a-hold.md)
+- [Putting the usage file back during a rebuild wiped charges](bug-usage-file-put-back-late.md)
+- [A verifier with no share looked healthy](bug-verifier-without-a-share.md)
+- [A virtual-hosted request overwrote a file in another bucket](bug-virtual-hosted-requests.md)
+- [A write-only key kept its lab's owner from uploading](bug-write-only-key-locked-its-lab-out.md)
+- [A write-only key's repeat replaced a file during a stall](bug-write-only-repeat-in-a-stall.md)
+- [Two writers deleted each other's empty batch files](bug-writers-deleted-each-others-blanks.md)
