@@ -1,0 +1,16 @@
+# The tests that failed now and then
+
+**The problem.** Seven tests had each failed once or twice, mostly with no record of why. We meant to repeat them under CI's load, which is three networks on four cores.
+The host took up to a third of the CPU meanwhile, so the load was heavier than CI's and the runs were few. A pass below shows little.
+
+| test | passed | what we learned |
+|---|---|---|
+| `repair_goes_on_when_one_target_dies_midway_and_the_other_restarts` | 1 of 2 | Its 503 was [a bug in the gateway](bug-unused-lanes-pin-every-pad.md), which is fixed. In the failure since, no node ever lent a pad, so the network never started. Its seal takes 1 s of a whole core, and a node rightly refuses one that takes over 1.5 s of CPU or 2.25 s in all |
+| `nothing_is_lost_or_withdrawn_when_backups_are_restored_and_the_catalogue_is_lost` | 0 of 3 on shared cores, and 1 of 1 on four of its own, as in CI | No checker objected. Each time a `put` timed out before the disaster. In the one that we counted, the network sealed about 90 segments a minute, for that `put` and the other clients together. Small files go first, and whether they starved it is not known |
+| `encryption_behaves_as_in_s3_on_sqlite` | 2 of 2 | It makes small copies, which [could get `SlowDown`](bug-repeated-put-gets-slowdown.md). That this failed it is an inference |
+| `authorised_readers_who_fill_a_node_s_uplink_neither_fault_it_nor_shut_out_the_owner` | 1 of 2 | The node behind the test's cable was late, and failed a window. The cable needs a turn on a core for each packet, so it is still the suspect. That is not shown |
+| `put_gets_new_replicas_for_a_file_that_can_be_read_but_is_not_proved` | 0 of 1, and then 1 of 1 | [Its setup was wrong](bug-excused-is-not-failed.md) |
+| `files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later` | 1 of 1 | Nothing |
+| `gateways_that_die_or_freeze_under_load_give_no_wrong_answer` | 1 of 1 on PostgreSQL | Nothing. Its earlier failure was on SQLite |
+
+The next failure of any of them [will show its logs](bug-failures-left-no-evidence.md).
