@@ -13,4 +13,8 @@ The host took up to a third of the CPU meanwhile, so the load was heavier than C
 | `files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later` | 1 of 1 | Nothing |
 | `gateways_that_die_or_freeze_under_load_give_no_wrong_answer` | 1 of 1 on PostgreSQL | Nothing. Its earlier failure was on SQLite |
 
+**The three tests of a repair that is midway.** Two of them then failed in a whole run of CI, while the host took 30% of the CPU. In one, no node ever lent a pad. In the other, nodes logged seals of 1.9 to 5.4 s and stopped lending, so the upload was refused.
+A node must refuse what it cannot seal in time, so we left the product alone. Three nodes that seal without a pause keep three cores busy, and these tests had a third of four. They now get four cores, as the other heavy tests do, and are otherwise unchanged.
+Their margin is still thin: they cannot pass on a processor that takes half as long again for a seal.
+
 The next failure of any of them [will show its logs](bug-failures-left-no-evidence.md).
