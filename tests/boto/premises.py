@@ -81,15 +81,13 @@ class Premises(Lab):
 
     def test_a_file_is_dated_by_the_start_of_its_upload_but_after_what_it_replaces(self) -> None:
         uploads = {key: self.call("create_multipart_upload", key)["UploadId"] for key in ["parts", "overtaken"]}
-        put = held_open("PUT", f"/{self.bucket}/whole", 4)
         edited = time.time()
         time.sleep(1.1)
         self.put("overtaken")
-        self.assertEqual(finish(put, b"late"), 200)
         for key, upload in uploads.items():
             part = {"PartNumber": 1, "ETag": self.call("upload_part", key, UploadId=upload, PartNumber=1)["ETag"]}
             self.call("complete_multipart_upload", key, UploadId=upload, MultipartUpload={"Parts": [part]})
         versions = self.call("list_object_versions")["Versions"]
-        newer, older, parts, whole = [it["LastModified"].timestamp() for it in versions]
-        self.assertLessEqual(max(parts, whole), edited)
+        newer, older, parts = [it["LastModified"].timestamp() for it in versions]
+        self.assertLessEqual(parts, edited)
         self.assertGreater(newer, older)

@@ -200,13 +200,12 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// The date of the file that is in flight as `version`: when its upload or its request began, or
+    /// The date of the file that is in flight as `version`: when its multipart upload began, or
     /// just after the version that it replaces. `None` if that one is in flight too, and has no date.
     pub async fn date_for(
         &self,
         (name, version): (&Name, Serial),
-        upload: Option<Serial>,
-        began_ms: i64,
+        upload: Serial,
     ) -> Result<Option<i64>> {
         let Name { bucket, key } = name.clone();
         let read = move |db: Db| {
@@ -220,9 +219,8 @@ impl Catalogue {
             let older = (buckets::id(db, &bucket)?, key.as_bytes(), -version.0);
             let earliest_ms = first(db, sql, older, |row| row.get::<i64>(0))?;
             let sql = "SELECT started_ms FROM uploads WHERE id = ?1";
-            let started_ms =
-                first(db, sql, (upload.unwrap_or_default().0,), |row| row.get::<i64>(0))?;
-            Ok(earliest_ms.max(started_ms.or(Some(began_ms))))
+            let started_ms = first(db, sql, (upload.0,), |row| row.get::<i64>(0))?;
+            Ok(started_ms.and(started_ms.max(earliest_ms)))
         };
         self.db.read(read).await
     }

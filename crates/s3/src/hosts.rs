@@ -80,8 +80,8 @@ impl Api {
                 return Err(s3_error!(
                     InvalidRequest,
                     "the host {host} seems to name the bucket {name}: set your client to use \
-                     path-style addressing. If it does, list any bucket through this host once, or \
-                     have the gateway's operator add the host to `host_names`"
+                     path-style addressing. If it does, list a bucket or get its location through \
+                     this host once, or have the gateway's operator add the host to `host_names`"
                 ));
             }
             // Otherwise this bucket would put in doubt the very endpoint through which it was made.

@@ -13,7 +13,7 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
-use super::visit::{Caller, Visit};
+use super::visit::Caller;
 use super::{Api, conditions, encryption, landed, locks, tags};
 
 impl Api {
@@ -91,12 +91,11 @@ impl Api {
         key.as_ref().inspect(|key| key.hide(&mut file.headers, &name));
         key.inspect(|key| key.mask_all(&mut file));
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
-        let began_ms = Some(Visit::of(&request.extensions)?.arrived.as_millisecond());
         let flight = self
             .store
             .writes
             .write(
-                Write { name: name.clone(), kind, content, condition, basis: None, began_ms },
+                Write { name: name.clone(), kind, content, condition, basis: None },
                 &caller.authority,
             )
             .await?;

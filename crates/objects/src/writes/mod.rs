@@ -54,8 +54,6 @@ pub struct Write {
     pub content: Content,
     pub condition: Option<Condition>,
     pub basis: Option<Basis>,
-    /// When its body began to arrive, if it is a put.
-    pub began_ms: Option<i64>,
 }
 
 pub enum Content {
@@ -74,7 +72,6 @@ struct Priced {
     intent: Intent,
     /// The condition that it came with, which may not be its intent's.
     asked: Option<Condition>,
-    began_ms: Option<i64>,
     authority: Authority,
     kind: Kind,
     content: Content,
@@ -93,12 +90,11 @@ enum Start {
 
 impl Priced {
     fn unpriced(self) -> Write {
-        let Self { intent: Intent { name, basis, .. }, asked, began_ms, mut kind, content, .. } =
-            self;
+        let Self { intent: Intent { name, basis, .. }, asked, mut kind, content, .. } = self;
         if let Kind::File(file) = &mut kind {
             file.lock = file.lock.as_requested();
         }
-        Write { name, kind, content, condition: asked, basis, began_ms }
+        Write { name, kind, content, condition: asked, basis }
     }
 }
 
@@ -131,7 +127,7 @@ impl Content {
 impl Write {
     /// A write that has no bytes.
     pub fn bare(name: Name, kind: Kind) -> Self {
-        Self { name, kind, content: Content::None, condition: None, basis: None, began_ms: None }
+        Self { name, kind, content: Content::None, condition: None, basis: None }
     }
 
     /// Equal for a write and its retry. A condition lets one writer win, so two that have the same
@@ -276,7 +272,7 @@ impl Writes {
     async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
         let mut premises = Box::pin(self.prepare(&mut write)).await?;
         let (fingerprint, asked) = (write.fingerprint(&premises), write.condition.clone());
-        let Write { name, mut kind, content, mut condition, basis, began_ms } = write;
+        let Write { name, mut kind, content, mut condition, basis } = write;
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
         let mut unheard =
             self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
@@ -349,7 +345,7 @@ impl Writes {
             basis,
             premises,
         };
-        Ok(Priced { intent, asked, began_ms, authority, kind, content, reused, set_aside, place })
+        Ok(Priced { intent, asked, authority, kind, content, reused, set_aside, place })
     }
 
     /// A client retries at another gateway mostly because the first has died. If the first attempt
@@ -430,9 +426,7 @@ impl Writes {
     }
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
-        let Priced {
-            intent, authority, kind, mut content, reused, set_aside, place, began_ms, ..
-        } = write;
+        let Priced { intent, authority, kind, mut content, reused, set_aside, place, .. } = write;
         let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
         let saved_ms = now_ms();
@@ -443,11 +437,9 @@ impl Writes {
             let is_patient = queued.as_ref().is_some_and(|it| it.is_patient);
             let sha256 = content.sha256();
             let mut modified_ms = saved_ms;
-            // A later date would have `sync` skip an edit that was made during the upload. Clients
-            // compare whole seconds.
-            let began_ms = began_ms.unwrap_or(saved_ms);
-            if kind.file().is_some() && (upload.is_some() || began_ms / 1000 < saved_ms / 1000) {
-                let date = Box::pin(self.catalogue.date_for((&name, version), upload, began_ms));
+            // A later date would have `sync` skip an edit that was made during the upload.
+            if let Some(upload) = kind.file().and_then(|file| file.upload) {
+                let date = Box::pin(self.catalogue.date_for((&name, version), upload));
                 // Statements go by this date too, and a month that is over must not change.
                 modified_ms = Month::clamp_time(date.await?.unwrap_or(saved_ms), saved_ms);
             }
