@@ -339,3 +339,4 @@ These are fixed, or went with the code that had them:
 - [A write-only key kept its lab's owner from uploading](bug-write-only-key-locked-its-lab-out.md)
 - [A write-only key's repeat replaced a file during a stall](bug-write-only-repeat-in-a-stall.md)
 - [Two writers deleted each other's empty batch files](bug-writers-deleted-each-others-blanks.md)
+- [The tests that failed now and then](unsteady-tests.md)
