@@ -131,13 +131,20 @@ impl History {
         self.receipts.get(&id).zip(self.lost_sector).is_some_and(|(it, lost)| it.1.contains(&lost))
     }
 
-    /// The ledger must still have every sector in the receipt of a file that is held, or that the
-    /// last read of its key showed.
+    /// The ledger must still have every sector in the receipt of a file that is held, that the
+    /// last answer for its key showed, or that no write can have replaced.
     pub(crate) fn check_receipts(&self, lasts: impl Fn(SectorId) -> bool) -> Result<(), String> {
         for (&id, (version, sectors)) in &self.receipts {
-            let last_read = self.reads.iter().rfind(|read| read.key == self.writes[id].key);
-            let is_kept =
-                self.holds.contains(version) || last_read.is_some_and(|it| it.saw == Some(id));
+            let Write { key, began, .. } = self.writes[id];
+            let last_read = self.reads.iter().rfind(|read| read.key == key);
+            let last_answer = last_read.filter(|read| self.doubts.get(&key) < Some(&read.began));
+            let may_replace = |(other, write): (WriteId, &Write)| {
+                let may_be_later = other != id && self.settled(other) >= began;
+                write.key == key && write.outcome != Outcome::Refused && may_be_later
+            };
+            let is_kept = self.holds.contains(version)
+                || last_answer.is_some_and(|it| it.saw == Some(id))
+                || !(self.is_lost(id) || self.writes.iter().enumerate().any(may_replace));
             if let Some(sector) = sectors.iter().find(|it| is_kept && !lasts(**it)) {
                 return Err(format!(
                     "ReceiptsGoOnReading: sector {sector} of {:?} has ended",
