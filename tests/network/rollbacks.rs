@@ -201,6 +201,7 @@ async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_out
     join_all(nodes.iter().map(Process::kill)).await;
     let marks = nodes.iter().flat_map(|node| marks_of(&rig, node));
     let beyond_the_log = marks.map(|mark| mark.statement.height).max().unwrap() as f64 + 100.0;
+    join_all(verifiers.iter().map(Process::restart)).await;
     verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
     hurry_checkpoints(&rig, |_| ()).await;
     for verifier in &verifiers {
