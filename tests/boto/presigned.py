@@ -43,6 +43,8 @@ class Presigned(Lab):
     def links(self, signature: str) -> Iterator[tuple[str, str, str]]:
         """The name, the method and a URL of each of S3's operations that the gateway has."""
         s3 = client(signature=signature)
+        # botocore would take an XML body for JSON, and a link covers no body.
+        s3.meta.events.register("before-sign.s3", lambda request, **_: setattr(request, "data", b""))
         calls = {name: call for call, name in s3.meta.method_to_api_mapping.items()}
         given = {"Bucket": self.bucket, "Key": "f", "UploadId": self.upload, "CopySource": f"{self.bucket}/f"}
 
