@@ -76,8 +76,8 @@ async fn nodes_whose_disks_rot_or_are_emptied_heal_and_can_be_the_last_survivor(
 }
 
 #[tokio::test]
-async fn a_vanished_disk_is_offered_no_more_and_its_replica_is_given_up() {
-    // So that only giving up can be what starts the repair.
+async fn a_vanished_disk_is_offered_no_more_and_its_replica_is_repaired() {
+    // Only strikes start the repair, and the node has many windows in which it must not give up.
     let profile = protocol::Profile { repair_after: 16, ..rig::small_profile() };
     let rig = Setup { profile, ..Setup::default() }.start().await;
     let receipt = rig.save("file", &random_bytes(10_000)).await;
@@ -86,5 +86,5 @@ async fn a_vanished_disk_is_offered_no_more_and_its_replica_is_given_up() {
     wait_for("the disk to vanish", async || fs::remove_dir_all(&node.data_dir).is_ok()).await;
     wait_for("a new offer", async || rig.node_status(node).await.capacity_segments == 0).await;
     wait_until_replaced(&rig, &receipt, node).await;
-    assert!(node.log().contains("giving up a lost replica"));
+    assert!(!node.log().contains("giving up a lost replica"));
 }
