@@ -1,5 +1,11 @@
-# `put` replaces an SSE-C file that appears after it has begun
+# `put` replaced an SSE-C file that appeared after it had begun
 
-**Open. Found by** an independent tester, a model. `put` trusts its first listing, so it never looks at the name again. A second look would only narrow the race, and `If-None-Match` gets 409 beside an abandoned upload. The gateway needs a condition that refuses only an encrypted file.
+**Found by** an independent tester, a model, with no fault. The name then had a version that needs no key and cannot be erased. The same tester saw one SSE-C file stop a whole dry run.
 
-**Test.** `put_does_not_replace_a_file_that_got_sse_c_since_its_listing`, which is expected to fail.
+**The cause.** `put` trusted its first listing. A second look would only narrow the race.
+
+**The fix.** The gateway judges it in the transaction that gives the write its turn: `put` sends `x-lanternvault-spare-encrypted`, and gets 412. We rejected `If-None-Match`, since a conditional write is never joined by its retry, so a lost answer would have become a failure. A dry run now lists such a file as a failure, and goes on.
+
+**Test.** `put_does_not_replace_a_file_that_got_sse_c_since_its_listing`.
+
+**The cost.** `put` waits for another write to the same key that is in flight, where it used to overtake it. An overwrite reads one more row. The parts of a file of over 64 MiB are sent before the completion is refused, so they stay until their term ends, under no name.

@@ -9,7 +9,6 @@ use crate::damage::three_nodes;
 use crate::interceptor::{Verdict, intercepted};
 
 #[tokio::test]
-#[should_panic(expected = "the file opens with no key")]
 async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
     let (rig, url) = (three_nodes().start().await, "s3://lab/file");
     rig.save("other", &random_bytes(1)).await;
@@ -23,8 +22,15 @@ async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
         }
         Verdict::Carry
     };
-    _ = intercepted(&rig, &["put", "file", url], encrypt_after_listing).await;
+    let put = intercepted(&rig, &["put", "file", url], encrypt_after_listing).await;
     assert!(rig.read("file").await.is_err(), "the file opens with no key");
+    put.fails_with("is saved with SSE-C");
+
+    fs::create_dir(rig.path("in")).unwrap();
+    ["in/file", "in/new"].iter().for_each(|name| fs::write(rig.path(name), "bytes").unwrap());
+    let dry_run = rig.cli(["put", "--dry-run", "in", "s3://lab"]).await;
+    assert!(dry_run.stdout.contains("would save s3://lab/new"), "one file stopped the dry run");
+    dry_run.fails_with("is saved with SSE-C");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use metadata::PartId;
+use metadata::encryption::encrypted_parts;
 use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, Tags};
 use protocol::{Checksum, Claim, Credits, SectorId};
@@ -68,6 +69,8 @@ pub enum Condition {
     /// Absent, or with any ETag but this.
     NotEtag(String),
     Version(Serial),
+    /// Anything but a file that has SSE-C. Otherwise the write is like one with no condition.
+    Unencrypted,
     /// For a bucket's own entry: its settings are still those that were changed.
     Settings(SettingsChange),
     /// For an entry with a lock: the version's lock is still the one that was changed.
@@ -411,6 +414,7 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
             settings::judge(db, &intent.name.bucket, change)?
         }
         Some(Condition::Lock(change)) if flying.is_none() => locks::judge(db, change)?,
+        Some(Condition::Unencrypted) => judge_encryption(db, flying.as_ref(), newest_id)?,
         _ => intent.judge(flying.is_some(), newest),
     };
     if turn != Turn::Go {
@@ -426,6 +430,16 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
     }
     let can_pay = intent.charge == Credits::ZERO || shared.reserve(db, intent)?;
     Ok((version, if can_pay { Turn::Go } else { Turn::TooLittleCredit }))
+}
+
+/// An intent does not say whether its file has SSE-C, so one that is in flight is waited for.
+fn judge_encryption(db: Db, flying: Option<&Flying>, newest: Option<Serial>) -> Result<Turn> {
+    if flying.map(|it| it.version) > newest {
+        return Ok(Turn::Stale);
+    }
+    let claim = newest.map(|id| versions::claim(db, id)).transpose()?.flatten();
+    let is_plain = claim.is_none_or(|it| encrypted_parts(&it.entry.label).is_empty());
+    Ok(if is_plain { Turn::Go } else { Turn::ConditionFailed })
 }
 
 /// An upload is completed at most once, so a retry is matched by its upload, whatever else has been

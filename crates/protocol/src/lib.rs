@@ -73,6 +73,9 @@ pub const BEING_WRITTEN_HEADER: &str = "x-lanternvault-being-written";
 /// flight when it arrives, so that it shows their outcome.
 pub const AWAIT_WRITES_HEADER: &str = "x-lanternvault-await-writes";
 
+/// The header that makes an upload fail with 412 if it would replace a file that has SSE-C.
+pub const SPARE_ENCRYPTED_HEADER: &str = "x-lanternvault-spare-encrypted";
+
 /// The header in which `DeleteObject` takes a [`DeletionId`].
 pub const DELETION_ID_HEADER: &str = "x-lanternvault-deletion-id";
 

@@ -95,7 +95,7 @@ impl Api {
         check_whole(request, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
-        let condition = condition.or(caller.implied_condition());
+        let condition = condition.or(caller.implied_condition(&request.headers));
         let bodies =
             parts.iter().map(|(number, part)| self.store.writes.part_body(upload, *number, part));
         let mut saved = file.clone();

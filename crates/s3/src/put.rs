@@ -39,7 +39,8 @@ impl Api {
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let caller = Caller::of(&request.extensions)?;
-        let (condition, depositor) = (condition.or(caller.implied_condition()), caller.depositor());
+        let (condition, depositor) =
+            (condition.or(caller.implied_condition(&request.headers)), caller.depositor());
         let (headers, expected) = (headers::to_keep(&request.extensions)?, Expected::of(&request)?);
         let tags = tags::from_header(&request.headers)?;
         let header = |name| headers::text(&request.headers, name);

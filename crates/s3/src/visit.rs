@@ -4,11 +4,13 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
+use hyper::HeaderMap;
 use hyper::http::Extensions;
 use jiff::Timestamp;
 use metadata::names::{Bucket, Serial};
 use metadata::settings::CorsRule;
 use objects::Condition;
+use protocol::SPARE_ENCRYPTED_HEADER;
 use s3s::{S3Request, S3Result, s3_error};
 use tenants::{Access, Authority, Scope};
 use tokio::sync::OwnedSemaphorePermit;
@@ -123,8 +125,10 @@ impl Caller {
 
     /// For an upload that states none. A version that is overwritten is no longer renewed, so
     /// overwriting it would destroy it in the end.
-    pub(crate) fn implied_condition(&self) -> Option<Condition> {
-        self.depositor().map(|_| Condition::AbsentOrSame)
+    pub(crate) fn implied_condition(&self, headers: &HeaderMap) -> Option<Condition> {
+        let sparing =
+            headers.contains_key(SPARE_ENCRYPTED_HEADER).then_some(Condition::Unencrypted);
+        self.depositor().map(|_| Condition::AbsentOrSame).or(sparing)
     }
 
     /// Upload ids can be guessed, and a completion's answer would confirm a guess at the parts.

@@ -49,6 +49,12 @@ pub enum S3Error {
          may now have the bytes that it had before: try again once it is no longer being written"
     )]
     Changed,
+    /// The name has a file under a key of the lab's, which the upload would leave off.
+    #[error(
+        "its name is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \
+         erased: upload it with the tool that saved it, or `rm` it first"
+    )]
+    Encrypted,
     /// The file to be saved cannot be read.
     #[error("cannot read the file: {0}")]
     File(String),

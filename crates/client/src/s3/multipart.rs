@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::SPARE_ENCRYPTED_HEADER;
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
 use rusty_s3::{Method, S3Action};
@@ -113,6 +114,7 @@ impl Upload<'_> {
         let etags = etags.values().map(String::as_str);
         let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
         let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
+        let request = request.header(SPARE_ENCRYPTED_HEADER, "true");
         let parts = complete.body().map_err(|_| S3Error::Malformed)?;
         outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
     }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
+use protocol::SPARE_ENCRYPTED_HEADER;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use rusty_s3::{Bucket, S3Action};
@@ -43,7 +44,15 @@ pub enum Reached {
 
 impl Upload<'_> {
     /// Makes one attempt. After a failure, the next sends no part that the gateway has acknowledged.
+    /// It never replaces a file that has SSE-C.
     pub async fn send(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
+        match self.attempt(report).await {
+            Err(error) if error.has_code("PreconditionFailed") => Err(S3Error::Encrypted),
+            outcome => outcome,
+        }
+    }
+
+    async fn attempt(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
         let Self { s3, bucket, key, path, headers, .. } = self;
         let stamp = Stamp::of(path)?;
         let size_bytes = stamp.size_bytes;
@@ -55,6 +64,7 @@ impl Upload<'_> {
         stamp.check_unchanged(path)?;
         let put = bucket.put_object(Some(&s3.credentials), key);
         let request = s3.request(Method::PUT, put, headers).header(CONTENT_MD5, BASE64.encode(md5));
+        let request = request.header(SPARE_ENCRYPTED_HEADER, "true");
         let sent = if size_bytes <= READ_BYTES as u64 {
             // Thousands of these may wait for a connection, and should not hold files open meanwhile.
             let bytes = tokio::fs::read(path).await.map_err(unreadable)?;

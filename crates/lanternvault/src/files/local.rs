@@ -360,12 +360,7 @@ impl Local {
                 format!("cannot tell if {} is saved with SSE-C, so it is not replaced", self.place)
             })?,
         };
-        ensure!(
-            encrypted_parts(&shown.claim.entry.label).is_empty(),
-            "{} is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \
-             erased: upload it with the tool that saved it, or `rm` it first",
-            self.place
-        );
+        ensure!(encrypted_parts(&shown.claim.entry.label).is_empty(), S3Error::Encrypted);
         let has_same_size = shown.claim.entry.size_bytes() == self.size_bytes;
         let may_skip = self.may_skip && has_same_size && !is_being_written;
         let Some(upkeep) = upkeep.filter(|_| may_skip) else { return Ok(None) };

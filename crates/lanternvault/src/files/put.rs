@@ -114,7 +114,7 @@ impl Put {
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let own = drawer.own(place).despite_damage();
         if self.dry_run {
-            let plan = Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own).await?;
+            let plan = Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own).await;
             return plan.rehearse(&s3, failures, out).await;
         }
         let sizes = files.iter().map(|file| file.size_bytes);

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::words::span;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use itertools::Itertools;
 use protocol::{Credits, Quote};
 use serde_json::json;
 
@@ -38,11 +39,11 @@ impl AskQuote {
         check_gateway_serves(&s3, genesis.key).await?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
-        let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new()).await?;
+        let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new()).await;
         let sizes = plan.sizes_to_send();
         let quote @ Quote { price, balance, .. } = s3.quote(&sizes).await?;
 
-        let (size_bytes, saved) = (sizes.iter().sum(), files.len() - sizes.len());
+        let (size_bytes, saved) = (sizes.iter().sum(), plan.files.len() - sizes.len());
         let term = genesis.profile.window() * genesis.profile.term_windows;
         let [cost, left] = [price, balance].map(|amount| count(amount.0, "credit"));
         let (new, bytes) = (count(sizes.len() as u64, "file"), size(size_bytes));
@@ -61,7 +62,11 @@ impl AskQuote {
 }
 
 /// What `put` would do: each file, and whether it is saved already.
-pub(super) struct Plan<'a>(Vec<(&'a Local, bool)>);
+pub(super) struct Plan<'a> {
+    files: Vec<(&'a Local, bool)>,
+    /// For the files that `put` would refuse.
+    failures: Vec<anyhow::Error>,
+}
 
 impl<'a> Plan<'a> {
     pub(super) async fn of(
@@ -70,29 +75,35 @@ impl<'a> Plan<'a> {
         checker: &Checker,
         upkeep: Option<&Upkeep>,
         own: &BTreeMap<String, Own>,
-    ) -> Result<Self> {
+    ) -> Self {
         let turns = Turns::new(CHECKS_AT_ONCE);
         let checks = stream::iter(files).map(async |file| {
             let _turn = turns.take(file.size_bytes).await;
-            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key)).await?;
-            anyhow::Ok((file, kept.is_some()))
+            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key)).await;
+            kept.map(|kept| (file, kept.is_some())).with_context(|| file.path.display().to_string())
         });
         let at_once = within_open_files(CHECKS_AT_ONCE * SMALL_PER_LARGE);
-        checks.buffered(at_once).try_collect().await.map(Self)
+        let checks: Vec<_> = checks.buffered(at_once).collect().await;
+        let (files, failures) = checks.into_iter().partition_result();
+        Self { files, failures }
     }
 
     fn sizes_to_send(&self) -> Vec<u64> {
-        self.0.iter().filter(|(_, is_saved)| !is_saved).map(|(file, _)| file.size_bytes).collect()
+        self.files
+            .iter()
+            .filter(|(_, is_saved)| !is_saved)
+            .map(|(file, _)| file.size_bytes)
+            .collect()
     }
 
     /// `put --dry-run`.
     pub(super) async fn rehearse(
-        &self,
+        self,
         s3: &S3,
         failures: Vec<anyhow::Error>,
         out: Output,
     ) -> Result<()> {
-        for (Local { path, place, size_bytes, .. }, is_saved) in &self.0 {
+        for (Local { path, place, size_bytes, .. }, is_saved) in &self.files {
             let line = json!({
                 "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
                 "skipped": is_saved, "dry_run": true,
@@ -113,7 +124,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Fails if the credit is short, or if some entry could not be saved.
-    fn verdict(&self, quote: &Quote, failures: Vec<anyhow::Error>) -> Result<()> {
+    fn verdict(self, quote: &Quote, failures: Vec<anyhow::Error>) -> Result<()> {
         let &Quote { price, balance, ref outlook, .. } = quote;
         ensure!(
             price <= balance,
@@ -125,6 +136,7 @@ impl<'a> Plan<'a> {
              the gateway for credit",
             count(outlook.reserve.0, "credit")
         );
-        fail_if_any(self.0.iter().map(|_| Ok(())).chain(failures.into_iter().map(Err)))
+        let failures = self.failures.into_iter().chain(failures).map(Err);
+        fail_if_any(self.files.iter().map(|_| Ok(())).chain(failures))
     }
 }

@@ -145,10 +145,10 @@ impl Write {
         let print = fingerprint(&self.kind, content);
         match (&self.condition, premises.default_lock.and_then(|lock| lock.default)) {
             _ if completes => Some(print),
-            (None, Some(default)) => {
+            (None | Some(Condition::Unencrypted), Some(default)) => {
                 Some(blake3::keyed_hash(print.as_bytes(), &codec::encode(&default)))
             }
-            (None | Some(Condition::AbsentOrSame), _) => Some(print),
+            (None | Some(Condition::AbsentOrSame | Condition::Unencrypted), _) => Some(print),
             (Some(_), _) => None,
         }
     }
@@ -276,7 +276,7 @@ impl Writes {
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
         let mut unheard =
             self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
-        if !matches!(condition, None | Some(Condition::Lock(_))) {
+        if !matches!(condition, None | Some(Condition::Lock(_) | Condition::Unencrypted)) {
             self.reads.check_current(&name).await?;
             // The condition is not to be judged against a file whose term is over.
             Box::pin(self.reads.version(&name, None)).await?;
