@@ -34,7 +34,6 @@ async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no whole answer from the gateway")]
 async fn put_outlasts_a_gateway_that_is_away_for_its_first_listing() {
     let rig = three_nodes().start().await;
     fs::write(rig.path("file"), "bytes").unwrap();
@@ -44,6 +43,19 @@ async fn put_outlasts_a_gateway_that_is_away_for_its_first_listing() {
         false => Verdict::Carry,
     };
     intercepted(&rig, &["put", "file", "s3://lab/"], judge).await.ok();
+}
+
+#[tokio::test]
+async fn put_outlasts_a_gateway_that_is_away_when_it_begins() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let requests = Cell::new(0);
+    let judge = |_: &str| match requests.replace(requests.get() + 1) {
+        ..3 => Verdict::HangUp,
+        _ => Verdict::Carry,
+    };
+    intercepted(&rig, &["put", "file", "s3://lab/"], judge).await.ok();
+    assert_eq!(rig.read("file").await.unwrap(), "bytes");
 }
 
 #[tokio::test]

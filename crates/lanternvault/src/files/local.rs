@@ -22,7 +22,7 @@ use super::draft::is_own_draft_name;
 use super::kept::Own;
 use super::progress::fail_if_any;
 use super::receipt::check_file;
-use super::retry::despite_refusals;
+use super::retry::despite_outages;
 use super::upkeep::Upkeep;
 use crate::output::note;
 
@@ -95,7 +95,7 @@ impl Selection {
         }
         let place = if let [only] = &files[..] { &only.place } else { &self.to };
         let survey = async |prefix: &str| s3.survey(&place.bucket, prefix, None).await;
-        let listed = match despite_refusals(async || place.list(&survey).await).await {
+        let listed = match despite_outages(async || place.list(&survey).await).await {
             Err(error) if error.is_not_found() => Vec::new(),
             listed => listed?,
         };

@@ -23,7 +23,7 @@ use super::local::{Local, Selection, Walked};
 use super::progress::{Share, fail_if_any};
 use super::quote::Plan;
 use super::receipt::check_file;
-use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
+use super::retry::{despite_outages, first_answer, however_long_refused, note_progress};
 use super::tenants::tenant_of;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{Turns, within_open_files};
@@ -107,6 +107,7 @@ impl Put {
         let (s3, network) = (endpoint.connect()?, trust.key()?);
         let drawer =
             if self.dry_run { drawer.find_own(network) } else { drawer.open_own(network) }?;
+        first_answer(async || s3.account().await).await?;
         drawer.check_gateway(&s3).await?;
         let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
@@ -119,7 +120,7 @@ impl Put {
         }
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = Transfer::new(&drawer.checker, sizes, out);
-        despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
+        despite_outages(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let is_scarce = may_run_out(&s3, &files).await;
         let putting = Putting {
             own,

@@ -1,6 +1,7 @@
 //! Trying again when a gateway refuses, since then nothing was saved, or when it has gone away.
 
 use std::collections::BTreeSet;
+use std::io::IsTerminal;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -16,6 +17,8 @@ const PAUSES_S: [u64; 4] = [1, 2, 4, 8];
 const WAIT_PAUSE: Duration = Duration::from_secs(4);
 /// How long to go on trying while nothing gets through.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for a gateway that this command has never reached.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a gateway that is only busy, or is restarting. Nodes that have run out of pads get
 /// them back as they seal, which can take a quarter of a window.
 const LONG_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -45,6 +48,25 @@ pub(super) async fn despite_outages<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,
 ) -> Result<T, S3Error> {
     retry(|error| error.is_refusal() || error.is_cut_off(), attempt).await
+}
+
+/// For a command's first request. A gateway that is restarting looks just like a mistyped endpoint,
+/// so the wait is short.
+pub(super) async fn first_answer<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<(), S3Error> {
+    let give_up_at = Instant::now() + RESTART_TIMEOUT;
+    let mut should_tell = std::io::stderr().is_terminal();
+    loop {
+        match attempt().await.err().filter(S3Error::is_cut_off) {
+            None => return Ok(()),
+            Some(error) if Instant::now() >= give_up_at => return Err(error),
+            Some(error) if std::mem::take(&mut should_tell) => {
+                note(format_args!("waiting {RESTART_TIMEOUT:?}, in case of a restart: {error}"));
+            }
+            Some(_) => sleep(Duration::from_secs(PAUSES_S[0])).await,
+        }
+    }
 }
 
 /// For a request that is refused until a seal or a repair is done, which may rightly take days.
