@@ -2,8 +2,10 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::process::Stdio;
 
-use rig::{BUCKET, random_bytes};
+use rig::{BUCKET, binary, random_bytes};
+use tokio::io::AsyncWriteExt;
 
 use crate::damage::three_nodes;
 use crate::interceptor::{Verdict, intercepted};
@@ -65,4 +67,17 @@ async fn a_key_with_a_dot_between_slashes_has_a_receipt() {
     rig.save("other", &random_bytes(1)).await;
     rig.aws(["s3api", "put-object", "--bucket", BUCKET, "--key=run/./frame"]).await.ok();
     rig.cli(["receipts", "s3://lab"]).await.ok();
+}
+
+#[tokio::test]
+async fn a_put_of_standard_input_that_is_killed_leaves_no_copy() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("scratch")).unwrap();
+    let mut put = rig.command(binary());
+    put.env("TMPDIR", rig.path("scratch")).args(["put", "-", "s3://lab/file"]);
+    let mut put = put.stdin(Stdio::piped()).spawn().unwrap();
+    // This is more than a pipe holds, so most of it has been copied.
+    put.stdin.as_mut().unwrap().write_all(&random_bytes(4 << 20)).await.unwrap();
+    put.kill().await.unwrap();
+    assert_eq!(fs::read_dir(rig.path("scratch")).unwrap().count(), 0);
 }

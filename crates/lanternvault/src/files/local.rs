@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 use std::fmt::Arguments;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +16,6 @@ use glob::{MatchOptions, Pattern, PatternError};
 use metadata::encryption::encrypted_parts;
 use protocol::Receipt;
 use rustix::io::Errno;
-use tempfile::{NamedTempFile, TempPath};
 use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
@@ -69,7 +70,7 @@ pub(super) struct Walked {
     /// For each entry that cannot be saved, or that may hide files.
     pub(super) failures: Vec<anyhow::Error>,
     /// The copy of standard input, which is removed when this is dropped.
-    pub(super) _input: Option<TempPath>,
+    pub(super) _input: Option<File>,
 }
 
 pub(super) struct Local {
@@ -126,13 +127,14 @@ impl Selection {
     async fn copy_standard_input(&self) -> Result<Walked> {
         ensure!(!self.to.is_folder(), "standard input has no name, so give one after {}", self.to);
         let copied = daemon::blocking(|| {
-            let mut copy = NamedTempFile::with_prefix("standard-input-")?;
-            let size_bytes = io::copy(&mut io::stdin().lock(), copy.as_file_mut())?;
-            io::Result::Ok((copy.into_temp_path(), size_bytes))
+            // With no name, it goes with the process, however that ends.
+            let mut copy = tempfile::tempfile()?;
+            let size_bytes = io::copy(&mut io::stdin().lock(), &mut copy)?;
+            io::Result::Ok((copy, size_bytes))
         });
         let (copy, size_bytes) =
             copied.await.context("cannot copy standard input: set TMPDIR to a folder with room")?;
-        let (path, place) = (copy.to_path_buf(), self.to.clone());
+        let (path, place) = (format!("/proc/self/fd/{}", copy.as_raw_fd()).into(), self.to.clone());
         let files = vec![Local { path, place, size_bytes, is_listed: false, may_skip: false }];
         Ok(Walked { files, failures: Vec::new(), _input: Some(copy) })
     }
