@@ -61,12 +61,25 @@ async fn put_outlasts_a_gateway_that_is_away_when_it_begins() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "cannot be named in a URL")]
 async fn a_key_with_a_dot_between_slashes_has_a_receipt() {
     let rig = three_nodes().start().await;
     rig.save("other", &random_bytes(1)).await;
-    rig.aws(["s3api", "put-object", "--bucket", BUCKET, "--key=run/./frame"]).await.ok();
+    let keys = ["run/./frame", "./é +%2F", "run/../other", ".."];
+    for key in keys {
+        fs::write(rig.path("body"), key).unwrap();
+        rig.aws(["s3api", "put-object", "--bucket", BUCKET, "--body=body", "--key", key])
+            .await
+            .ok();
+    }
     rig.cli(["receipts", "s3://lab"]).await.ok();
+    rig.cli(["renew", "s3://lab"]).await.ok();
+    for key in keys {
+        let url = &format!("s3://lab/{key}");
+        rig.cli(["get", url, "out"]).await.ok();
+        assert_eq!(fs::read_to_string(rig.path("out")).unwrap(), key);
+        rig.cli(["rm", url]).await.ok();
+    }
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["other"]);
 }
 
 #[tokio::test]

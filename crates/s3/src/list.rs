@@ -1,9 +1,9 @@
 //! The four listings of a bucket.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use client::s3::escaped;
 use metadata::names::{Bucket, Serial};
 use objects::{Listed, PAGE_ITEMS, Query};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{
     CommonPrefix, EncodingType, Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput,
     ListObjectVersionsInput, ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput,
@@ -16,9 +16,6 @@ use super::headers::{etag, exact_timestamp, timestamp};
 use super::request::parse_version;
 use super::visit::Caller;
 use super::xml::is_illegal;
-
-const ESCAPED: &AsciiSet =
-    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 /// What the listings have in common: what they are asked, and how they spell keys.
 struct Listing {
@@ -174,7 +171,7 @@ impl Listing {
     }
 
     fn spell(&self, key: &str) -> Option<String> {
-        Some(if self.encoded { utf8_percent_encode(key, ESCAPED).to_string() } else { key.into() })
+        Some(if self.encoded { escaped(key) } else { key.into() })
     }
 
     /// For the prefix of the first kind of listing, which the Java SDK decodes and boto3 does not.

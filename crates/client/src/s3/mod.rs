@@ -1,6 +1,7 @@
 //! As much of S3 as it takes to save files through a gateway and get them back. It never retries.
 
 mod bodies;
+mod dots;
 mod error;
 mod http;
 mod list;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use itertools::Itertools;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, DELETION_ID_HEADER, DeletionId, Quote,
     READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER,
@@ -41,6 +43,16 @@ const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 const SIZES_PER_QUOTE: usize = 100_000;
 const HOLDUP_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const ESCAPED: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+
+/// Names and values, sorted by name.
+type Pairs<'a> = &'a [(&'a str, &'a str)];
+
+/// A key as S3 spells it in a URL.
+pub fn escaped(key: &str) -> String {
+    utf8_percent_encode(key, ESCAPED).to_string()
+}
 
 /// One gateway, as seen by one access key. Clones share their connections.
 #[derive(Clone)]
@@ -173,9 +185,7 @@ impl S3 {
         key: &str,
         from_byte: u64,
     ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
-        let bucket = self.bucket(bucket, key)?;
-        let url = bucket.get_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE);
-        let mut request = self.http.get(url);
+        let mut request = self.http.get(self.file_url(Method::Get, bucket, key, &[], &[])?);
         if from_byte > 0 {
             request = request.header(RANGE, format!("bytes={from_byte}-"));
         }
@@ -210,10 +220,8 @@ impl S3 {
         key: &str,
         form: &str,
     ) -> Result<(Receipt, bool), S3Error> {
-        let bucket = self.bucket(bucket, key)?;
-        let mut action = bucket.get_object(Some(&self.credentials), key);
-        action.query_mut().insert("receipt", form);
-        let response = self.begin_look_up(action.sign(SIGNATURE_LIFE)).await?;
+        let url = self.file_url(Method::Get, bucket, key, &[("receipt", form)], &[])?;
+        let response = self.begin_look_up(url).await?;
         let is_being_written = response.headers().contains_key(BEING_WRITTEN_HEADER);
         let receipt = serde_json::from_str(&text(response).await?);
         Ok((receipt.map_err(|_| S3Error::Malformed)?, is_being_written))
@@ -268,8 +276,7 @@ impl S3 {
 
     /// Takes a file's name away.
     pub async fn delete(&self, bucket: &str, key: &str) -> Result<(), S3Error> {
-        let bucket = self.bucket(bucket, key)?;
-        let url = bucket.delete_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE);
+        let url = self.file_url(Method::Delete, bucket, key, &[], &[])?;
         send(self.http.delete(url), PATIENCE).await.map(drop)
     }
 
@@ -280,27 +287,45 @@ impl S3 {
         key: &str,
         id: DeletionId,
     ) -> Result<(), S3Error> {
-        let bucket = self.bucket(bucket, key)?;
-        let action = bucket.delete_object(Some(&self.credentials), key);
-        let headers = [(DELETION_ID_HEADER, id.to_string())];
-        send(self.request(reqwest::Method::DELETE, action, &headers), PATIENCE).await.map(drop)
+        let id = &id.to_string();
+        let url = self.file_url(Method::Delete, bucket, key, &[], &[(DELETION_ID_HEADER, id)])?;
+        send(self.http.delete(url).header(DELETION_ID_HEADER, id), PATIENCE).await.map(drop)
     }
 
     /// The ids of a name's latest deletions. The request names none, so a gateway can show only an
     /// id that has reached it with a deletion.
     pub async fn deletion_ids(&self, bucket: &str, key: &str) -> Result<Vec<DeletionId>, S3Error> {
-        let bucket = self.bucket(bucket, key)?;
-        let mut action = bucket.get_object(Some(&self.credentials), key);
-        action.query_mut().insert("deletions", "");
-        let json = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
+        let url = self.file_url(Method::Get, bucket, key, &[("deletions", "")], &[])?;
+        let json = self.look_up(url).await?;
         serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
     }
 
     /// For the requests that `rusty_s3` has no action for. `query` must be sorted.
-    fn sign(&self, method: Method, url: Url, query: &[(&str, &str)]) -> Url {
+    fn sign(&self, method: Method, url: Url, query: Pairs) -> Url {
+        self.sign_with(method, url, query, &[])
+    }
+
+    /// For a file that any client may have saved, whatever its key.
+    fn file_url(
+        &self,
+        method: Method,
+        bucket: &str,
+        key: &str,
+        query: Pairs,
+        headers: Pairs,
+    ) -> Result<Url, S3Error> {
+        let bucket = self.bucket(bucket, "")?;
+        if !dots::is_folded(key) {
+            return Ok(self.sign_with(method, bucket.object_url(key), query, headers));
+        }
+        let url = self.sign_with(method, bucket.base_url().clone(), query, headers);
+        Ok(dots::for_key(url, key, method.to_str(), headers, self.credentials.secret()))
+    }
+
+    fn sign_with(&self, method: Method, url: Url, query: Pairs, headers: Pairs) -> Url {
         let (key, secret) = (self.credentials.key(), self.credentials.secret());
         let (now, life_s) = (jiff::Timestamp::now(), SIGNATURE_LIFE.as_secs());
-        let (query, headers) = (query.iter().copied(), std::iter::empty());
+        let (query, headers) = (query.iter().copied(), headers.iter().copied());
         rusty_s3::signing::sign(
             &now, method, url, key, secret, None, REGION, life_s, query, headers,
         )
@@ -309,7 +334,7 @@ impl S3 {
     /// A URL folds `.` and `..` away, so a key with either would name another file.
     fn bucket(&self, name: &str, key: &str) -> Result<Bucket, S3Error> {
         let unusable = || S3Error::Name(format!("{name}/{key}"));
-        if key.split('/').chain([name]).any(|part| matches!(part, "." | "..")) {
+        if dots::is_folded(key) || dots::is_folded(name) {
             return Err(unusable());
         }
         Bucket::new(self.endpoint.clone(), UrlStyle::Path, name.to_owned(), REGION)

@@ -15,7 +15,7 @@ use rusty_s3::{Bucket, S3Action};
 use super::bodies::{READ_BYTES, Stamp, md5_of, unreadable};
 use super::http::outcome;
 use super::multipart::{MIN_PART_BYTES, Multipart};
-use super::{Listed, S3, S3Error, SIGNATURE_LIFE};
+use super::{Listed, S3, S3Error, SIGNATURE_LIFE, escaped};
 
 const CONTENT_MD5: &str = "content-md5";
 const COPY_SOURCE: &str = "x-amz-copy-source";
@@ -126,13 +126,11 @@ impl S3 {
     /// Has the gateway save a file's newest version again, for a whole term from now, if that still
     /// has the listed ETag.
     pub async fn save_again(&self, bucket: &str, file: &Listed) -> Result<(), S3Error> {
-        let bucket = self.bucket(bucket, &file.key)?;
-        let url = bucket.object_url(&file.key);
         // To name the listed version would undo any change of metadata since, which keeps the ETag.
-        let source = &format!("{}?versionId=null", url.path());
-        let mut action = bucket.put_object(Some(&self.credentials), &file.key);
-        action.headers_mut().insert(COPY_SOURCE, source);
-        let request = self.http.put(action.sign(SIGNATURE_LIFE)).header(COPY_SOURCE, source);
+        let source = &format!("/{bucket}/{}?versionId=null", escaped(&file.key));
+        let headers = [(COPY_SOURCE, source.as_str())];
+        let url = self.file_url(rusty_s3::Method::Put, bucket, &file.key, &[], &headers)?;
+        let request = self.http.put(url).header(COPY_SOURCE, source);
         let request = request.header(IF_MATCH, file.etag.as_deref().ok_or(S3Error::Malformed)?);
         outcome(request.header(CONTENT_LENGTH, 0), "</CopyObjectResult>").await
     }
