@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::fs;
 
 use futures::future::join_all;
-use protocol::Credits;
-use rig::{Process, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use metadata::Metadata;
+use protocol::{Credits, Receipt};
+use rig::{Process, Ran, Rig, Setup, binary, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::clients::{assert_same, write_folder};
@@ -170,4 +171,21 @@ async fn put_outlasts_a_proxy_that_has_lost_the_gateway() {
     };
     intercepted(&rig, &["put", "file", "s3://lab/"], proxy).await.ok();
     assert!(statuses.take().is_empty() && rig.read("file").await.unwrap() == "bytes");
+}
+
+#[tokio::test]
+async fn a_later_version_with_the_same_etag_and_second_gets_its_own_receipt() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(10));
+    let second =
+        |receipt: &Receipt| Metadata::of(&receipt.claim.entry.label).unwrap().modified_ms / 1000;
+    let twice = async || {
+        let (first, last) = (rig.save("file", &bytes).await, rig.save("file", &bytes).await);
+        (second(&first) == second(&last)).then_some((first, last))
+    };
+    let (first, last) = wait_for_some("two versions in one second", twice).await;
+    fs::write(rig.path("first"), serde_json::to_vec(&first).unwrap()).unwrap();
+    rig.cli(["get", "first", "copy", "--receipts=kept"]).await.ok();
+    rig.cli(["receipts", "s3://lab", "--receipts=kept"]).await.ok();
+    let version = last.claim.entry.label.version_id();
+    assert!(rig.path(&format!("kept/lab/file.{version}.receipt")).exists());
 }

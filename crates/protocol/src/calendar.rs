@@ -65,6 +65,8 @@ pub struct DatedFile {
     pub key: String,
     /// Its size.
     pub size_bytes: u64,
+    /// Its version, as its receipt has it.
+    pub version: Option<u64>,
     /// When it was saved.
     pub modified: UnixTime,
     /// When it ends, unless it is renewed first. A gateway in read-only mode cannot tell.

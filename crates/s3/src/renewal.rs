@@ -17,9 +17,10 @@ impl Api {
         let query = Query { prefix, delimiter, after, ..Query::all(bucket) };
         let page = self.store.reads.list_objects(query).await?;
         let calendar = self.store.leadership.calendar();
-        let dated = |Listed { key, size_bytes, modified_ms, ends, .. }| DatedFile {
+        let dated = |Listed { key, serial, size_bytes, modified_ms, ends, .. }| DatedFile {
             key,
             size_bytes,
+            version: Some(serial.0.cast_unsigned()),
             modified: UnixTime(modified_ms.cast_unsigned()),
             ends: calendar.zip(ends).map(|(calendar, ends)| calendar.end_of(ends)),
         };

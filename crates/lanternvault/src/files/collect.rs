@@ -13,7 +13,6 @@ use daemon::lock;
 use daemon::words::grouped;
 use futures::{StreamExt, stream};
 use glob::Pattern;
-use metadata::Metadata;
 use protocol::Receipt;
 use serde_json::json;
 
@@ -80,6 +79,8 @@ struct Collector {
     drawer: OwnDrawer,
     /// As they were when the command began.
     kept: Kept,
+    /// Those that the gateway lists, by key.
+    versions: BTreeMap<String, u64>,
     /// With no verifiers to ask, only the receipts themselves are checked.
     upkeep: Option<Upkeep>,
     /// The lab's own copies, by key.
@@ -121,6 +122,7 @@ impl Collect {
         let files = despite_refusals(async || place.listed(&s3).await).await;
         let files = files.with_context(|| place.to_string())?;
         let collector = Collector {
+            versions: place.versions(&s3).await?,
             s3,
             drawer,
             kept,
@@ -193,7 +195,8 @@ impl Collector {
         let (own, copy) = (self.kept.files.get(&file.key), self.copies.get(&file.key));
         // A gateway that rescues a file keeps its version, so only the proofs show the need of a
         // new receipt.
-        if let Some(own) = own.filter(|own| is_up_to_date(own, listed))
+        if let Some(own) = own.filter(|own| !own.is_deleted)
+            && self.versions.get(&file.key) == Some(&own.version())
             && self.is_for_copy(own, copy).await
             && self.is_kept(&own.receipt).await?
         {
@@ -270,17 +273,6 @@ impl Collector {
         };
         Ok(Collected { path, was_here: false, is_checked_against_data })
     }
-}
-
-/// Whether the lab's receipt is for the listed version.
-fn is_up_to_date(own: &Own, listed: &Listed) -> bool {
-    let entry = &own.receipt.claim.entry;
-    let is_listed = Metadata::of(&entry.label).is_ok_and(|saved| {
-        let etag = listed.etag.as_deref().map(|it| it.trim_matches('"'));
-        listed.modified.map(|it| it.as_second()) == Some(saved.modified_ms / 1000)
-            && etag == saved.kind.file().map(|file| file.etag.as_str())
-    });
-    is_listed && !own.is_deleted
 }
 
 impl Collected {

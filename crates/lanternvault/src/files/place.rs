@@ -1,5 +1,6 @@
 //! Where files are: `s3://bucket/key`, or receipts on disk.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -10,7 +11,7 @@ use protocol::Receipt;
 
 use crate::options::warn_if_out_of_date;
 
-use super::retry::despite_outages;
+use super::retry::{despite_outages, despite_refusals};
 
 const SCHEME: &str = "s3://";
 
@@ -78,6 +79,14 @@ impl Place {
     /// The file of this name, and all the files in the folder of this name. There can be both.
     pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
         Ok(Self::only_files(self.everything(s3).await?))
+    }
+
+    /// The newest version of each file here, by key. S3's listing of files does not give it.
+    pub(super) async fn versions(&self, s3: &S3) -> Result<BTreeMap<String, u64>> {
+        let survey = async |prefix: &str| s3.dated_survey(&self.bucket, prefix, "").await;
+        let page = despite_refusals(async || self.list(&survey).await).await;
+        let files = page.with_context(|| self.to_string())?.files.into_iter();
+        Ok(files.filter_map(|file| Some((file.key, file.version?))).collect())
     }
 
     /// Narrows [`Self::everything`] to [`Self::listed`].
