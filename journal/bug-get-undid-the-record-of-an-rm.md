@@ -10,4 +10,4 @@
 
 **The cost.** The mark of an `rm` that never arrived now outlasts a `get`, since it may still arrive. A restore fetches that file as before, with its warning.
 
-**What remains.** A second tester showed the same harm where the lab had no receipt for that version when both began. `rm` then has nothing to mark, and `get` keeps the receipt afterwards. The deletion would have to be recorded by its own version, and not beside a receipt.
+**A second case.** Another tester showed the same harm where the lab had no receipt for that version when both began, so that `rm` had nothing to mark. `rm` now marks the version that the gateway lists, with or without a receipt, and a command leaves a mark that is younger than itself. That costs `rm` a second listing, and an empty file for each deletion. The test is `an_rm_is_recorded_although_the_lab_s_first_receipt_is_still_on_its_way`.

@@ -24,6 +24,8 @@ pub(crate) enum Verdict {
     MarkIncomplete,
     /// The link itself answers, with this status and an error of this code.
     Answer(u16, &'static str),
+    /// The link itself answers, with this body.
+    Serve(&'static str),
 }
 
 /// Runs a command, and asks `judge` about the first line of each request. Dropping this kills it.
@@ -53,12 +55,15 @@ async fn carry(rig: &Rig, mut lab: TcpStream, judge: impl Fn(&str) -> Verdict) -
                     verdict = judge(line);
                     if let Verdict::Answer(status, code) = verdict {
                         lab.write_all(error(status, code).as_bytes()).await?;
+                    } else if let Verdict::Serve(body) = verdict {
+                        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}", body.len());
+                        lab.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await?;
                     }
                 }
                 match verdict {
                     _ if bytes.is_empty() => return Ok(()),
                     Verdict::HangUp => return Ok(()),
-                    Verdict::Answer(..) => {}
+                    Verdict::Answer(..) | Verdict::Serve(_) => {}
                     _ => gateway.write_all(bytes).await?,
                 }
             }

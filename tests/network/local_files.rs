@@ -147,3 +147,21 @@ async fn a_get_that_overlaps_an_rm_does_not_undo_its_record() {
     rig.cli(["get", FOLDERS[1], "out"]).await.ok();
     assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
 }
+
+#[tokio::test]
+async fn an_rm_is_recorded_although_the_lab_s_first_receipt_is_still_on_its_way() {
+    let rig = with_saved(&[("stays", "2")]).await;
+    rig.save("data/gone", &"1".into()).await;
+    // The link delivers the bytes only once the `rm` is over.
+    let remove_meanwhile = |line: &str| {
+        if !line.starts_with("GET /lab/data/gone?") || line.contains("receipt") {
+            return Verdict::Carry;
+        }
+        let mut rm = rig.command(rig::binary()).into_std();
+        assert!(rm.args(["rm", "s3://lab/data/gone", KEEPING]).status().unwrap().success());
+        Verdict::Serve("1")
+    };
+    intercepted(&rig, &["get", FOLDERS[0], "copy", KEEPING], remove_meanwhile).await.ok();
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
+}

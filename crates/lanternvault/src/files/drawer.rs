@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -53,6 +54,8 @@ pub(super) struct Drawer {
     pub(super) folder: PathBuf,
     pub(super) checker: Checker,
     network: NetworkKey,
+    /// When this command began.
+    opened: SystemTime,
 }
 
 /// The same, as one tenant's record of what its gateway must show.
@@ -121,7 +124,7 @@ impl DrawerOption {
         let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
-        Ok(Drawer { folder, checker: Checker::new(network), network })
+        Ok(Drawer { folder, checker: Checker::new(network), network, opened: SystemTime::now() })
     }
 
     pub(super) fn open(&self, network: NetworkKey) -> Result<Drawer> {
@@ -221,6 +224,11 @@ impl OwnDrawer {
         // If the file stood when this command began, a mark is from an `rm` that the gateway may
         // have taken after it showed this receipt.
         let stood = own.is_some_and(|own| own.path == path && !own.is_deleted);
+        // So is a new mark of a version that the lab had no receipt for.
+        let is_new =
+            own.is_none_or(|own| !own.versions.contains(&receipt.claim.entry.label.version));
+        let marked = path.with_extension(DELETED).metadata().and_then(|it| it.modified());
+        let stood = stood || (is_new && marked.is_ok_and(|time| time > self.opened));
         let mark = || {
             let marks = deletion_marks().into_iter().chain([SUPERSEDED, DELETING].map(Into::into));
             let marks = marks.map(|mark| path.with_extension(mark));
@@ -251,6 +259,12 @@ impl OwnDrawer {
         // The first mark overrides it.
         _ = fs::remove_file(own.path.with_extension(DELETING));
         Ok(())
+    }
+
+    /// The same for a version that has no receipt here, in case another command is about to keep one.
+    pub(super) fn note_deletion_of(&self, file: &Place, version: u64) -> Result<()> {
+        make_mark(&self.path_of_version(file, version, DELETED))
+            .with_context(|| cannot_keep(&self.folder))
     }
 
     /// Records the id of a deletion before it is sent, since it goes on even if this command does

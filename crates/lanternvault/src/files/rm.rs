@@ -69,8 +69,10 @@ impl Remove {
                 )
             }
         }
+        let mut versions = BTreeMap::new();
         if let Some(drawer) = &drawer {
             drawer.confirm_tenant(&s3, place, &files).await?;
+            versions = wanted.versions(&s3).await?;
         }
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
         let deletions = stream::iter(&files).map(async |listed| {
@@ -78,6 +80,9 @@ impl Remove {
             let file = place.with_key(listed.key.clone());
             let kept = drawer.as_ref().zip(own.get(&file.key));
             delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
+            if let Some((drawer, version)) = drawer.as_ref().zip(versions.get(&file.key)) {
+                drawer.note_deletion_of(&file, *version)?;
+            }
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
