@@ -189,3 +189,14 @@ async fn a_later_version_with_the_same_etag_and_second_gets_its_own_receipt() {
     let version = last.claim.entry.label.version_id();
     assert!(rig.path(&format!("kept/lab/file.{version}.receipt")).exists());
 }
+
+#[tokio::test]
+async fn an_audit_that_cannot_open_its_receipts_leaves_no_earlier_report_standing() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("report.html"), "All passed").unwrap();
+    fs::write(rig.path("kept"), "not a folder").unwrap();
+    let audit = rig.cli(["audit", "s3://lab", "--out=report", "--receipts=kept"]).await;
+    audit.fails_with("cannot keep receipts");
+    let page = fs::read_to_string(rig.path("report.html")).unwrap();
+    assert!(!page.contains("All passed") && page.contains("cannot keep receipts"));
+}

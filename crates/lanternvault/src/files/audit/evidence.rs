@@ -145,12 +145,7 @@ impl Auditor {
         }
         let hidden_locks = super::locks::add_to(&mut files, &self.s3, place).await;
         Report {
-            url: place.to_string(),
-            made: Timestamp::now(),
-            network_key: genesis.key,
-            insecure: genesis.profile.insecure,
             window,
-            warnings,
             renewal_is_on: terms.renewal_is_on,
             credit_lasts_until: terms.credit_lasts_until,
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
@@ -159,6 +154,7 @@ impl Auditor {
             hidden_locks,
             sectors,
             certificates,
+            ..Report::empty(place, genesis, warnings)
         }
     }
 

@@ -13,10 +13,11 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 
 use self::evidence::{Auditor, Reading};
+use self::report::Report;
 use super::Place;
 use super::drawer::DrawerOption;
 use crate::options::{Endpoint, NetworkFile, write_json, write_text};
-use crate::output::{Output, count, note};
+use crate::output::{Output, count, note, one_line};
 
 #[derive(Args)]
 pub(crate) struct Audit {
@@ -58,15 +59,18 @@ pub(crate) struct Audit {
 impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
-        let drawer = self.drawer.open_own(network.genesis().key)?;
         let reading = match (self.read, self.quick) {
             (true, _) => Reading::All,
             (_, true) => Reading::OnlyIfInDoubt,
             _ => Reading::Unhashed,
         };
-        let report = Auditor::new(s3, network, drawer, reading)
-            .audit(&self.place, self.accept_deletions)
-            .await;
+        let report = match self.drawer.open_own(network.genesis().key) {
+            Ok(drawer) => {
+                let auditor = Auditor::new(s3, network, drawer, reading);
+                auditor.audit(&self.place, self.accept_deletions).await
+            }
+            Err(error) => Report::empty(&self.place, network.genesis(), vec![one_line(&error)]),
+        };
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
         // With no file to report on there is only an error, but an earlier report must not stand.
         if report.files.is_empty() {

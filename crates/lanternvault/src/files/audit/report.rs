@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use protocol::calls::report::{Custody, Keeper};
-use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Sha256, Window};
+use protocol::{Checksum, Form, Genesis, NetworkKey, PublicKey, SectorId, Sha256, Window};
 use serde::Serialize;
 
 use super::locks::{HiddenLock, Lock};
+use crate::files::Place;
 use crate::files::keyless::{Certificates, FileProof};
 
 #[derive(Serialize)]
@@ -34,6 +35,28 @@ pub(super) struct Report {
     pub(super) sectors: BTreeMap<SectorId, Custody>,
     /// With each file's proof, these make the report a keyless receipt that `verify` checks.
     pub(super) certificates: Certificates,
+}
+
+impl Report {
+    /// A report on no files.
+    pub(super) fn empty(place: &Place, genesis: &Genesis, warnings: Vec<String>) -> Self {
+        Self {
+            url: place.to_string(),
+            made: Timestamp::now(),
+            network_key: genesis.key,
+            insecure: genesis.profile.insecure,
+            window: None,
+            warnings,
+            renewal_is_on: None,
+            credit_lasts_until: None,
+            unsound_files: 0,
+            unsealed_files: 0,
+            files: Vec::new(),
+            hidden_locks: None,
+            sectors: BTreeMap::new(),
+            certificates: Certificates::default(),
+        }
+    }
 }
 
 /// Of a file whose receipt does not hold, nothing is known but its name.
