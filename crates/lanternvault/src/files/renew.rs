@@ -194,6 +194,7 @@ impl Renew {
                 let each: Vec<_> = each.buffer_unordered(REQUESTS_AT_ONCE).collect().await;
                 let (files, mut failures): (_, Vec<_>) = each.into_iter().partition_result();
                 failures.extend(listing.drawer.sync().err());
+                failures.extend(check_complete(&listing.s3).err());
                 Ok(Footprints { files, failures, missing: listing.missing })
             }
         }
