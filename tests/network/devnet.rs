@@ -141,3 +141,13 @@ async fn a_seal_that_is_too_quick_is_refused_unless_the_profile_is_marked_insecu
         rig.cli(&member.argv[1..]).await.fails_with("not known to keep the sealing margin");
     }
 }
+
+#[tokio::test]
+async fn no_other_devnet_gets_the_ports_of_a_test_s_stopped_network() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    rig.stop().await;
+    let urls = rig.processes().into_iter().map(|it| it.metrics).chain([rig.s3_endpoint(0)]);
+    for port in urls.map(|url| url.split([':', '/']).nth(4).unwrap().parse::<u16>().unwrap()) {
+        assert!(std::net::UdpSocket::bind(("127.0.0.1", port)).is_err(), "{port} is free");
+    }
+}

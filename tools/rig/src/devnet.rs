@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Mutex;
@@ -28,6 +29,8 @@ pub struct Rig {
     home: TempDir,
     postgres: Option<Postgres>,
     devnet: Mutex<Option<Child>>,
+    /// The devnet's claim on its ports, while it is not running.
+    twins: Mutex<Vec<UdpSocket>>,
     pub(crate) described: Mutex<Description>,
     _hang_watch: Option<mpsc::Sender<()>>,
 }
@@ -65,10 +68,10 @@ impl Setup {
         home.disable_cleanup(std::env::var_os("RIG_KEEP").is_some());
         let profile = toml::to_string(&self.profile).expect("a profile is plain data");
         fs::write(home.path().join("profile.toml"), profile).expect("a writable folder");
-        let (postgres, (devnet, described)) =
+        let (postgres, (devnet, twins, described)) =
             (self.postgres.then(Postgres::start), Default::default());
         let _hang_watch = std::env::var_os("NEXTEST").map(|_| watch_for_a_hang(home.path().into()));
-        Rig { setup: self, home, postgres, devnet, described, _hang_watch }
+        Rig { setup: self, home, postgres, devnet, twins, described, _hang_watch }
     }
 }
 
@@ -126,6 +129,7 @@ impl Rig {
     }
 
     fn launch(&self) {
+        lock(&self.twins).clear();
         let log = File::options().create(true).append(true).open(self.path("devnet.log"));
         let log = log.expect("a writable folder");
         let mut command = Command::new(binary());
@@ -158,7 +162,19 @@ impl Rig {
 
     async fn signal_and_wait(&self, signal: Signal) -> ExitStatus {
         self.signal_devnet(signal);
-        wait_for_some("the devnet to end", async || self.exit_status()).await
+        let status = wait_for_some("the devnet to end", async || self.exit_status()).await;
+        self.claim_ports();
+        status
+    }
+
+    /// Otherwise another test's devnet could take them, and answer in this one's place.
+    fn claim_ports(&self) {
+        let port = |url: &String| reqwest::Url::parse(url).ok()?.port();
+        let described = lock(&self.described);
+        let Some(first) = described.s3_endpoints.first().and_then(port) else { return };
+        let last = described.processes.iter().filter_map(|it| port(&it.metrics)).max();
+        let twin = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        lock(&self.twins).extend((first..=last.unwrap_or(first)).filter_map(twin));
     }
 
     fn signal_devnet(&self, signal: Signal) {
