@@ -187,7 +187,7 @@ async fn a_later_version_with_the_same_etag_and_second_gets_its_own_receipt() {
     rig.cli(["get", "first", "copy", "--receipts=kept"]).await.ok();
     rig.cli(["receipts", "s3://lab", "--receipts=kept"]).await.ok();
     let version = last.claim.entry.label.version_id();
-    assert!(rig.path(&format!("kept/lab/file.{version}.receipt")).exists());
+    assert!(rig.path(format!("kept/lab/file.{version}.receipt")).exists());
 }
 
 #[tokio::test]
