@@ -71,6 +71,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<StatusOf>,
     question::<ReleaseOf>,
     question::<NodeReleases>,
+    question::<RulesInForce>,
     question::<VerdictsOf>,
     question::<LeaseOf>,
     question::<ConfirmLease>,

@@ -211,6 +211,25 @@ async fn a_killed_devnet_of_release_0_2_opens_with_postgres() {
 }
 
 #[tokio::test]
+async fn a_ledger_of_release_0_2_gets_the_new_rules_and_a_replay_of_its_log_agrees() {
+    const IN_FORCE: &str = "this release's rules are in force";
+    let (stored, expected) = unpack("rules-10.tar.xz");
+    let rig = &stored.rig;
+    let verifiers = rig.verifiers();
+    let _nodes = idle_nodes(rig).await;
+    // The last one misses the change, and then all replay the blocks from before it.
+    for (starts, running) in [(1, &verifiers[..3]), (2, &verifiers[..])] {
+        start(running).await;
+        join_all(verifiers[..3].iter().map(|it| wait_for_log(it, IN_FORCE, starts))).await;
+        join_all(running.iter().map(|it| wait_for_log(it, IN_FORCE, 1))).await;
+        first_status(rig).await;
+        assert_eq!(rig.verdicts().await, expected.verdicts);
+        join_all(running.iter().map(Process::kill)).await;
+        verifiers[..3].iter().for_each(Process::empty_data_dir);
+    }
+}
+
+#[tokio::test]
 async fn too_few_upgraded_verifiers_change_nothing_and_one_that_missed_the_switch_catches_up() {
     let (stored, expected) = unpack(RESTORED);
     let rig = &stored.rig;

@@ -7,7 +7,7 @@
 //! - `rules` changes them. Start at `rules/lane.rs` for an upload, `rules/sealing.rs` for its
 //!   seal, `rules/slot.rs` for a slot, and `rules/repair.rs` for a repair.
 //! - `answers` reads them, for clients and for the verifier's own work.
-//! - `upgrade` runs the previous release's ledger to an agreed block, and migrates it.
+//! - `upgrade` changes the rules of an earlier release's ledger at an agreed block.
 
 mod answers;
 pub mod judging;

@@ -49,7 +49,7 @@ pub use object_lock::{LockPage, LockedVersion, Retention, RetentionMode};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
 pub use rejection::Rejection;
-pub use release::{RULES_VERSION, Release};
+pub use release::{FOUNDING_RULES, RULES_VERSION, Release};
 pub use rpc::{Call, Peer, TrafficClass};
 pub use sector::{Grant, REPLICAS, RepairTerms, SeatInfo, SectorInfo};
 pub use segment_set::SegmentSet;

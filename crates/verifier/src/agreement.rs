@@ -85,7 +85,8 @@ impl Agreement {
     /// Records the state after the next block.
     pub(crate) fn executed(&mut self, ours: Attestation) -> Result<(), Divergence> {
         if let Some(earlier) = self.to_reproduce.filter(|earlier| earlier.height == ours.height) {
-            if earlier != ours {
+            // The digest covers the rules in force. A watermark may name later ones, after a vote.
+            if earlier.digest != ours.digest {
                 return Err(Divergence::FromItself { ours, earlier });
             }
             self.to_reproduce = None;

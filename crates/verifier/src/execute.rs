@@ -120,9 +120,9 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
 async fn screen(shared: &Shared, handle: &Handle) -> Infallible {
     let heads = shared.head.subscribe();
     let is_fit = move |bytes: &[u8]| {
-        let head = heads.borrow().clone();
-        head.zip(codec::decode(bytes).ok())
-            .is_some_and(|(head, it)| head.ledger.screen(&it).is_ok())
+        let Some(head) = heads.borrow().clone() else { return false };
+        codec::decode(bytes).is_ok_and(|it| head.ledger.screen(&it).is_ok())
+            || head.ledger.wants_ready(bytes)
     };
     handle.screen(is_fit).await
 }

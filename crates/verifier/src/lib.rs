@@ -15,6 +15,7 @@ mod execute;
 pub mod inspect;
 pub mod lanes;
 mod metrics;
+mod new_rules;
 mod parcels;
 mod prove;
 mod publish;

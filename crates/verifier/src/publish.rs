@@ -164,7 +164,7 @@ impl<'a> Publisher<'a> {
     fn release(&mut self, height: u64) -> Result<(), Error> {
         let count = self.held.partition_point(|head| head.ledger.height() <= height);
         if let Some(head) = self.held.drain(..count).next_back() {
-            self.shared.watermark.set(Some(attestation(&head.ledger)))?;
+            self.shared.watermark.set(attestation(&head.ledger))?;
             self.shared.witnesses.sign(&head.anchor, &self.shared.network);
             self.shared.head.send_replace(Some(Arc::new(head)));
         }

@@ -19,7 +19,7 @@ use crate::shared::Shared;
 use crate::state::Watermark;
 use crate::witnesses::Witnesses;
 use crate::workers::{Workers, threads};
-use crate::{Config, Error, execute, inspect, prove, serve};
+use crate::{Config, Error, execute, inspect, new_rules, prove, serve};
 
 const QUEUED_PULSES: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -92,6 +92,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tokio::select! {
         error = execute::run(&shared, &config) => Err(error),
         error = shared.watermark.keep_synced() => Err(error.into()),
+        error = new_rules::vote(&shared) => Err(error.into()),
         error = lanes::keep_synced(&shared) => Err(error.into()),
         () = warn_of_losses(&shared) => Ok(()),
         () = stop => Ok(shared.watermark.sync().await?),

@@ -78,7 +78,12 @@ pub(crate) async fn starting_point(
             && at_least == 0
             && let Ok(anchor) = timeout(CEREMONY_TIMEOUT, consensus::ceremony(&founding)).await
         {
-            return Ok((store, Ledger::new(genesis.clone()), of_our_network(Some(anchor?))?, None));
+            return Ok((
+                store,
+                Ledger::founding(genesis.clone()),
+                of_our_network(Some(anchor?))?,
+                None,
+            ));
         }
         shared.has_lost_history.store(shared.watermark.get().is_some(), Ordering::Relaxed);
         tracing::info!(

@@ -1,4 +1,4 @@
-//! Taking a verifier's folders from the previous release to this one.
+//! Taking a verifier's folders from release 0.1, the "previous" one here, to release 0.2's rules.
 //!
 //! The verifier takes part in consensus, executes blocks under the previous rules, and votes that it
 //! is ready. The block that brings the (2f+1)th vote migrates the state. Until 2f+1 verifiers have
@@ -11,7 +11,7 @@ use consensus::{Anchor, Attestation, Block, Blocks, Handle};
 use daemon::blocking;
 use ledger::upgrade::{PREVIOUS_RULES, Precheck, PreviousLedger, Ready};
 use ledger::{Ledger, RULES_VERSION};
-use protocol::{Committee, NetworkKey};
+use protocol::{Committee, FOUNDING_RULES, NetworkKey};
 use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -42,7 +42,7 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Result<(), Error> {
         None if never_moved => *PREVIOUS_RULES.end(),
         None => return Ok(()),
     };
-    if rules == RULES_VERSION {
+    if (FOUNDING_RULES..=RULES_VERSION).contains(&rules) {
         let folder = config.data_dir.clone();
         return Ok(blocking(move || Stored::retire_previous(&folder)).await?);
     }
@@ -72,7 +72,7 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Result<(), Error> {
             break state;
         }
     };
-    shared.watermark.set(Some(migrated))?;
+    shared.watermark.set(migrated)?;
     shared.watermark.sync().await?;
     tracing::info!(height = migrated.height, rules = migrated.rules, "the upgrade is complete");
     Ok(())

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use net::Refusal;
 use protocol::calls::release::{GetRelease, NodeReleases};
 use protocol::calls::report::Status;
-use protocol::{PublicKey, RULES_VERSION, Release};
+use protocol::{PublicKey, Release};
 use serde::Serialize;
 
 use crate::output::count;
@@ -78,5 +78,5 @@ impl Releases {
 }
 
 fn outdated(releases: &BTreeMap<PublicKey, Release>) -> u64 {
-    releases.values().filter(|release| release.rules < RULES_VERSION).count() as u64
+    releases.values().filter(|release| release.is_outdated()).count() as u64
 }

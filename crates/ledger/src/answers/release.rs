@@ -1,6 +1,6 @@
-//! Which release each node has announced.
+//! Which release each node has announced, and which rules are in force.
 
-use protocol::calls::release::{NodeReleases, ReleaseOf};
+use protocol::calls::release::{NodeReleases, ReleaseOf, RulesInForce};
 use protocol::{NodeId, Release};
 
 use crate::{Answers, Ledger};
@@ -14,5 +14,11 @@ impl Answers<ReleaseOf> for Ledger {
 impl Answers<NodeReleases> for Ledger {
     fn answer(&self, _: &NodeReleases) -> Option<Vec<(NodeId, Release)>> {
         Some(self.tables.releases.iter().map(|(node, release)| (node, release.clone())).collect())
+    }
+}
+
+impl Answers<RulesInForce> for Ledger {
+    fn answer(&self, _: &RulesInForce) -> Option<u32> {
+        Some(self.head.rules)
     }
 }

@@ -53,13 +53,27 @@ impl Ledger {
         height: u64,
         digest: [u8; 32],
         transactions: &[Bytes],
+        check: impl FnMut(&[Precheck]) -> HashSet<Genuine>,
+    ) -> Applied {
+        let applied = self.apply_transactions(height, digest, transactions, check);
+        self.count_ready(transactions, false);
+        applied
+    }
+
+    pub(super) fn apply_transactions(
+        &mut self,
+        height: u64,
+        digest: [u8; 32],
+        transactions: &[Bytes],
         mut check: impl FnMut(&[Precheck]) -> HashSet<Genuine>,
     ) -> Applied {
         (self.head.height, self.head.block) = (height, digest);
         let (mut waste, mut applied) = (Waste::default(), Applied::Whole);
         for some in transactions.chunks(PRECHECKED_AT_ONCE) {
             let decoded = some.iter().filter_map(|bytes| codec::decode(bytes).ok());
-            let some: Vec<_> = decoded.filter(|it: &Signed<_>| waste.allows(&it.author)).collect();
+            let known =
+                decoded.filter(|it: &Signed<Transaction>| self.knows_action(&it.statement.action));
+            let some: Vec<_> = known.filter(|it| waste.allows(&it.author)).collect();
             self.prechecked = Some(Arc::new(check(&self.prechecks(&some))));
             some.into_iter().for_each(|transaction| self.apply_one(transaction, &mut waste));
             if waste.forgeries == MAX_FORGERIES {

@@ -173,7 +173,9 @@ impl Ledger {
             (self.head.committee, self.head.is_handover_due) = (next, false);
             self.exclude_all_verifiers();
         }
-        self.apply(height, digest, transactions)
+        let applied = self.apply_transactions(height, digest, transactions, |_| <_>::default());
+        self.count_ready(transactions, true);
+        applied
     }
 
     pub(super) fn change_seal(

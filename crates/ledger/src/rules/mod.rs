@@ -60,6 +60,7 @@ fn require(condition: bool, otherwise: Rejection) -> Result<(), Rejection> {
 impl Ledger {
     /// Checks that a transaction is fit for a block: its author's, in date, new, and paid for.
     pub fn screen(&self, transaction: &Signed<Transaction>) -> Result<(), Rejection> {
+        require(self.knows_action(&transaction.statement.action), Rejection::Malformed)?;
         self.check_costly(self.check_cheaply(transaction)?, transaction)
     }
 

@@ -1,9 +1,9 @@
 //! Which release each node runs.
 //!
-//! Operators cannot all upgrade at once. A node on an earlier release is challenged and paid as
+//! Operators cannot all upgrade at once. A node on a release without lanes is challenged and paid as
 //! ever, but is given no new sector and no repair, since it may not know what those now involve.
 
-use protocol::{NodeId, PublicKey, RULES_VERSION, Rejection, Release};
+use protocol::{NodeId, PublicKey, Rejection, Release};
 
 use super::membership::require_text;
 use crate::Ledger;
@@ -23,6 +23,6 @@ impl Ledger {
     }
 
     pub(super) fn is_outdated(&self, node: NodeId) -> bool {
-        self.tables.releases.get(node).is_some_and(|release| release.rules < RULES_VERSION)
+        self.tables.releases.get(node).is_some_and(Release::is_outdated)
     }
 }

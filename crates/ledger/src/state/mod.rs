@@ -26,8 +26,8 @@ use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection, Release, ReplicaId,
-    RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, FOUNDING_RULES, Genesis, NodeId, Profile, PublicKey, Rejection,
+    Release, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,7 @@ pub(crate) use tail::{
     BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
 };
 
+use crate::upgrade::Ballot;
 use crate::{Genuine, RULES_VERSION};
 
 /// The whole state of a network. Cloning it is cheap, whatever its size.
@@ -65,6 +66,8 @@ pub struct Ledger {
     pub(crate) tables: Tables,
     /// While a block is being applied, its signatures that need no second check. It is not state.
     pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
+    /// The votes for this release's rules, until they are in force. It is not state either.
+    pub(crate) ballot: Ballot,
 }
 
 /// Whatever there is only one of.
@@ -151,8 +154,10 @@ pub struct PageId {
     pub number: u64,
 }
 
-/// The page of the [`Head`]. Each version of the rules has its own, so none reads another's pages.
-const HEAD: PageId = PageId { table: 0, number: RULES_VERSION as u64 };
+/// The page of the [`Head`]. Each version of the rules has its own, so no build reads a later one's pages.
+fn head_page(rules: u32) -> PageId {
+    PageId { table: 0, number: rules.into() }
+}
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -278,7 +283,8 @@ tables! {
 }
 
 impl Ledger {
-    /// The state before the first block. The genesis must have passed its check.
+    /// An empty ledger under the latest rules. The genesis must have passed its check.
+    /// A network's own blocks follow [`Self::founding`].
     pub fn new(genesis: Genesis) -> Self {
         let head = Head {
             height: 0,
@@ -312,7 +318,12 @@ impl Ledger {
             sampled_after: RoundId(0),
             totals: Totals::default(),
         };
-        Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
+        Self::resuming(genesis, head, Tables::default())
+    }
+
+    fn resuming(genesis: Genesis, head: Head, tables: Tables) -> Self {
+        let ballot = Ballot::new(RULES_VERSION, head.height);
+        Self { genesis: Arc::new(genesis), head, tables, prechecked: None, ballot }
     }
 
     /// Puts a ledger together from all of its pages, in any order. They must be known to be one
@@ -323,14 +334,14 @@ impl Ledger {
     ) -> Result<Self, RestoreError> {
         let (mut head, mut tables) = (None, Tables::default());
         for (id, bytes) in pages {
-            match id {
-                HEAD => codec::decode(bytes.as_ref()).map(|decoded| head = Some(decoded)),
-                _ => tables.restore_page(id, bytes.as_ref()),
+            match (FOUNDING_RULES..=RULES_VERSION).any(|rules| id == head_page(rules)) {
+                true => codec::decode(bytes.as_ref()).map(|decoded| head = Some(decoded)),
+                false => tables.restore_page(id, bytes.as_ref()),
             }
             .map_err(|_| RestoreError(id))?;
         }
-        let head = head.ok_or(RestoreError(HEAD))?;
-        Ok(Self { genesis: Arc::new(genesis), head, tables, prechecked: None })
+        let head = head.ok_or(RestoreError(head_page(RULES_VERSION)))?;
+        Ok(Self::resuming(genesis, head, tables))
     }
 
     /// Extends the state digest by one block, given a clone from before that block.
@@ -361,14 +372,16 @@ impl Ledger {
         since: Option<&Self>,
     ) -> impl Iterator<Item = (PageId, Option<Vec<u8>>)> {
         let changed = self.tables.changed_pages(since.map(|earlier| &earlier.tables));
-        [HEAD].into_iter().chain(changed).map(|id| (id, self.page(id)))
+        let head = head_page(self.head.rules);
+        let old_head = since.map(|earlier| head_page(earlier.head.rules)).filter(|&it| it != head);
+        old_head.into_iter().chain([head]).chain(changed).map(|id| (id, self.page(id)))
     }
 
     /// One page. Ledgers at the same height have the same pages, byte for byte.
     pub fn page(&self, id: PageId) -> Option<Vec<u8>> {
-        match id {
-            HEAD => Some(codec::encode(&self.head)),
-            _ => self.tables.encode_page(id),
+        match id == head_page(self.head.rules) {
+            true => Some(codec::encode(&self.head)),
+            false => self.tables.encode_page(id),
         }
     }
 

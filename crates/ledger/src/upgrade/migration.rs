@@ -1,15 +1,16 @@
-//! The one migration, from release 0.1's records to today's. Each change of format edits it.
+//! The one migration, from release 0.1's records to release 0.2's. It must give the digest
+//! that release 0.2 gives, since verifiers of that release may take part.
 
 use std::ops::Range;
 
 use proof::Commitment;
 use protocol::{
-    Genesis, NodeId, PadId, PlacedBatch, PublicKey, RULES_VERSION, Release, ReplicaId, SectorId,
-    Window,
+    FOUNDING_RULES, Genesis, NodeId, PadId, PlacedBatch, PublicKey, RULES_VERSION, Release,
+    ReplicaId, SectorId, Window,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{previous, recode};
+use super::{Ballot, previous, recode};
 use crate::Ledger;
 use crate::state::{
     Head, MaskedSegment, PastRestores, ReplicaDamage, ReplicaTail, Retired, RetiredKind,
@@ -33,6 +34,7 @@ pub(super) fn migrate(genesis: Genesis, mut old: previous::Ledger) -> Ledger {
     let mut ledger = Ledger::new(genesis);
     let empty = ledger.clone();
     ledger.head = head(&old.head);
+    ledger.ballot = Ballot::new(RULES_VERSION, ledger.height());
     for (id, page) in old.changed_pages(None).filter(|(id, _)| UNCHANGED_TABLES.contains(&id.table))
     {
         let restored = page.map(|page| ledger.tables.restore_page(recode(&id), &page));
@@ -157,7 +159,7 @@ fn head(old: &previous::Head) -> Head {
     Head {
         height: old.height,
         block: old.block,
-        rules: RULES_VERSION,
+        rules: FOUNDING_RULES,
         digest: old.digest,
         fill_limits: recode(&old.fill_limits),
         past: PastRestores {

@@ -1,58 +1,39 @@
 //! Changing the rules of a running ledger.
 //!
-//! A new build executes blocks under the previous release's rules, and its verifier votes [`Ready`].
-//! After the block that brings the (2f+1)th vote, `migration` turns the state into this release's.
-//! This module is the only one that imports the frozen rules.
+//! A new build executes blocks under the rules that are in force, and its verifier votes [`Ready`].
+//! They change after the block that brings the (2f+1)th vote. `migration` turns release 0.1's state
+//! into release 0.2's, and `in_place` goes on from there. Here "previous" means release 0.1.
+//! This module is the only one that imports its frozen rules.
 
+mod ballot;
+mod in_place;
 mod migration;
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use protocol::{Committee, Genesis, RULES_VERSION, SecretKey, Signed, Statement};
+use protocol::{Committee, FOUNDING_RULES, Genesis, SecretKey};
 use rules_9 as previous;
 pub use rules_9::{Genuine, Precheck};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use crate::{Ledger, PageId, RestoreError};
+pub(crate) use ballot::Ballot;
+pub use ballot::Ready;
 
-/// The versions of the rules that this build can upgrade from.
+/// The versions of the rules whose ledgers must be migrated.
 pub const PREVIOUS_RULES: RangeInclusive<u32> = 8..=9;
 
 /// The page that every checkpoint of the previous release has, and none of this one's.
 pub const PREVIOUS_HEAD: PageId = PageId { table: 0, number: 8 };
-
-/// Votes are counted afresh after each multiple of this height, and after each handover.
-///
-/// The count cannot be part of the state, which must stay what the previous release computes. That
-/// release checkpoints only at multiples of 256 and at handovers, so every verifier still counts
-/// the same votes, wherever it resumed. And the vote of one that has gone back soon lapses.
-const BALLOT_BLOCKS: u64 = 64;
-
-/// A verifier's vote to change the rules. The previous release skips it, as it does any bytes that
-/// are not a genuine transaction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ready {
-    /// The version to change to.
-    pub rules: u32,
-    /// The height after which the count that it belongs to began.
-    pub ballot: u64,
-}
-
-impl Statement for Ready {
-    const KIND: &'static str = "ready 1";
-}
 
 /// A ledger that is still under the previous release's rules. It answers nothing.
 #[derive(Clone)]
 pub struct PreviousLedger {
     genesis: Genesis,
     ledger: previous::Ledger,
-    ballot: u64,
-    /// The seats that have voted in that ballot.
-    ready: BTreeSet<usize>,
+    ballot: Ballot,
 }
 
 impl PreviousLedger {
@@ -76,7 +57,7 @@ impl PreviousLedger {
     }
 
     fn resuming(genesis: Genesis, ledger: previous::Ledger) -> Self {
-        Self { genesis, ballot: ledger.height(), ledger, ready: BTreeSet::new() }
+        Self { genesis, ballot: Ballot::new(FOUNDING_RULES, ledger.height()), ledger }
     }
 
     /// Applies the next finalized block, and says whether it brought the (2f+1)th vote.
@@ -89,7 +70,9 @@ impl PreviousLedger {
         check: impl FnOnce(Vec<Precheck>) -> Vec<Genuine>,
     ) -> bool {
         let before = self.ledger.clone();
-        let is_carried = self.count_votes(transactions) && !is_handover;
+        let (committee, network) = (self.committee(), &self.genesis.key);
+        let is_carried =
+            self.ballot.count((height, is_handover), transactions, &committee, network);
         if is_handover {
             self.ledger.hand_over(height, digest, transactions);
         } else {
@@ -97,35 +80,17 @@ impl PreviousLedger {
             self.ledger.apply_prechecked(height, digest, transactions, genuine);
         }
         self.ledger.update_digest(&before);
-        if is_handover || height.is_multiple_of(BALLOT_BLOCKS) {
-            (self.ballot, self.ready) = (height, BTreeSet::new());
-        }
         is_carried
-    }
-
-    fn count_votes(&mut self, transactions: &[Bytes]) -> bool {
-        let (committee, wanted) = (self.committee(), self.ready());
-        let had_quorum = self.ready.len() >= committee.quorum();
-        let votes = transactions.iter().filter_map(|bytes| codec::decode(bytes).ok());
-        for vote in votes.filter(|vote: &Signed<Ready>| vote.statement == wanted) {
-            if let Some(seat) = committee.seat_of(&vote.author)
-                && !self.ready.contains(&seat)
-                && vote.is_genuine(&self.genesis.key)
-            {
-                self.ready.insert(seat);
-            }
-        }
-        !had_quorum && self.ready.len() >= committee.quorum()
     }
 
     /// What the next block's votes must say.
     pub fn ready(&self) -> Ready {
-        Ready { rules: RULES_VERSION, ballot: self.ballot }
+        self.ballot.wanted
     }
 
     /// This verifier's vote, as a transaction.
     pub fn vote(&self, key: &SecretKey) -> Bytes {
-        codec::encode(&Signed::new(self.ready(), &self.genesis.key, key)).into()
+        self.ready().signed(&self.genesis.key, key)
     }
 
     /// If nodes and gateways may still be catching up with a restore from a backup, the last window
@@ -135,7 +100,7 @@ impl PreviousLedger {
         self.ledger.is_soon_after_restore().then_some(last)
     }
 
-    /// The same state under this release's rules. It depends on nothing else.
+    /// The same state under release 0.2's rules. It depends on nothing else.
     pub fn migrate(self) -> Ledger {
         migration::migrate(self.genesis, self.ledger)
     }

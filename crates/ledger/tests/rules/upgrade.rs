@@ -6,7 +6,7 @@ use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::release::ReleaseOf;
 use protocol::calls::tails::Uncertified;
 use protocol::{
-    Action, Form, Profile, RULES_VERSION, Rejection, Release, SectorId, SegmentSet, Signed,
+    Action, FOUNDING_RULES, Form, Profile, Rejection, Release, SectorId, SegmentSet, Signed,
 };
 
 use crate::tail_world;
@@ -37,7 +37,7 @@ fn the_third_vote_of_four_carries_once_and_votes_change_no_state() {
         assert_eq!(ledger.digest(), unaware.digest());
     }
     let migrated = ledger.migrate();
-    assert_eq!((migrated.height(), migrated.rules_version()), (5, RULES_VERSION));
+    assert_eq!((migrated.height(), migrated.rules_version()), (5, FOUNDING_RULES));
     migrated.assert_invariants();
 }
 
@@ -47,7 +47,7 @@ fn a_forged_vote_a_strangers_and_one_for_other_rules_do_not_count() {
     let network = World::new(0, 1).ledger.genesis().key;
     let mut forged = Signed::new(ledger.ready(), &network, &payer());
     forged.author = key("verifier", 2).public();
-    let later = Ready { rules: RULES_VERSION + 1, ..ledger.ready() };
+    let later = Ready { rules: FOUNDING_RULES + 1, ..ledger.ready() };
     let later = Signed::new(later, &network, &key("verifier", 3));
     let mut transactions = votes(&ledger, [0, 1]).to_vec();
     transactions.extend([forged, later].map(|vote| codec::encode(&vote).into()));

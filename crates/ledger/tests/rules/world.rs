@@ -116,6 +116,15 @@ impl World {
     }
 
     pub(crate) fn on(profile: Profile, nodes: u32, regions: u32) -> Self {
+        Self::starting(Ledger::new, profile, nodes, regions)
+    }
+
+    pub(crate) fn starting(
+        ledger: fn(Genesis) -> Ledger,
+        profile: Profile,
+        nodes: u32,
+        regions: u32,
+    ) -> Self {
         let dealer = StdRng::seed_from_u64(1);
         let (sharing, mut shares) =
             deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, NZU32!(1));
@@ -125,7 +134,7 @@ impl World {
             profile,
             committee: Committee { epoch: 0, verifiers: (0..4).map(verifier).collect() },
         };
-        let (ledger, whole_key) = (Ledger::new(genesis), shares.remove(0));
+        let (ledger, whole_key) = (ledger(genesis), shares.remove(0));
         let mut world = Self {
             ledger,
             conduct: vec![],

@@ -22,3 +22,9 @@ asks!(ReleaseOf, "ledger/release/1" => Option<Release>);
 pub struct NodeReleases;
 
 asks!(NodeReleases, "ledger/releases/1" => Vec<(NodeId, Release)>);
+
+/// Which version of the rules is in force? Verifiers of release 0.2 and before do not answer.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RulesInForce;
+
+asks!(RulesInForce, "ledger/rules/1" => u32);

@@ -25,7 +25,7 @@ use protocol::calls::question::{
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
     RosterOf, SectorsOf, WantedFrom,
 };
-use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
+use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf, RulesInForce};
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, Status, StatusOf, VerdictsOf,
 };
@@ -114,6 +114,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<ReleaseOf>)
+        .route(prompt::<RulesInForce>)
         .route(prompt::<CustodyOf>)
         .route(prompt::<IsDecoded>)
         .route(prompt::<TermsOf>)

@@ -2,6 +2,8 @@
 //!
 //! It is kept in `secrets_dir`, so it outlives the loss or the rollback of `data_dir`. After a
 //! start, the verifier answers nothing until it has reached that height again, with the same state.
+//! The rules that it names are the latest that the verifier has answered under or voted for. A build
+//! that does not know them refuses to start.
 //!
 //! The record is overwritten in place before each state is published. It fits in one disk sector,
 //! so a crash leaves the old record or the new. It is synced in the background, because a sync for
@@ -70,11 +72,28 @@ impl Watermark {
         self.get().map_or(0, |state| state.height)
     }
 
-    pub(crate) fn set(&self, state: Option<Attestation>) -> Result<(), FileError> {
-        let record = Record { state, ..*lock(&self.record) };
+    pub(crate) fn set(&self, state: Attestation) -> Result<(), FileError> {
+        self.update(|earlier| {
+            let rules = earlier.map_or(0, |it| it.rules).max(state.rules);
+            Some(Attestation { rules, ..state })
+        })
+    }
+
+    /// Keeps builds that lack these rules from starting. The verifier must have answered before.
+    pub(crate) async fn require_rules(&self, rules: u32) -> Result<(), FileError> {
+        self.update(|state| state.map(|state| Attestation { rules, ..state }))?;
+        self.sync().await
+    }
+
+    fn update(
+        &self,
+        change: impl FnOnce(Option<Attestation>) -> Option<Attestation>,
+    ) -> Result<(), FileError> {
+        let mut current = lock(&self.record);
+        let record = Record { state: change(current.state), ..*current };
         let written = self.file.write_all_at(&encode(&record), 0);
         written.map_err(|error| FileError::new(&self.path, error))?;
-        *lock(&self.record) = record;
+        *current = record;
         Ok(())
     }
 

@@ -98,7 +98,7 @@ impl Turncoat {
             network: Network::new(genesis.clone(), &key),
             consensus,
             started: Instant::now(),
-            ledger: Ledger::new(genesis),
+            ledger: Ledger::founding(genesis),
             rounds: BTreeMap::new(),
             inspected: BTreeSet::new(),
             share: blocks.share().cloned(),
