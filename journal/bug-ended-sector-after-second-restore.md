@@ -27,7 +27,7 @@ A gateway that runs through a restore no longer moves the bookmark, which would 
 
 A catalogue that cannot show that it has read an ended sector still gives 503s for older names, until the sector is named in `lost_sectors`.
 That is so for an empty catalogue, after a first restore too, and for one that was rebuilt in a later history than the sector's, after the sector had ended. It is also so for a catalogue that went through a restore under an earlier release, for the sectors from before that restore.
-`nor_does_it_if_the_catalogue_is_lost_too` in `tests/network/restores.rs` shows it, and is expected to fail.
+`nor_does_it_if_the_catalogue_is_lost_too` in `tests/network/restores.rs` showed it, and went when [restores stopped rolling the ledger back](no-rollback.md).
 
 It does not pass with time. While there is a gap, the job `unread_files` renews every sector, this one too, at the gateway's expense. We considered three remedies, and built none.
 

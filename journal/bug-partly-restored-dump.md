@@ -39,4 +39,4 @@ The test is `counting_begins_in_a_catalogue_that_is_in_use_and_holds_up_no_write
 ## What remains
 
 A dump of a database that this build has never opened has no numbers of rows, and an older one has no marks either. Nothing in such a dump says how many rows it should have, so it gets only the other checks.
-`a_dump_from_before_the_counts_is_refused_if_a_table_has_only_some_of_its_rows` shows it, and is expected to fail.
+`a_dump_from_before_the_counts_is_refused_if_a_table_has_only_some_of_its_rows` showed it, and passes now that such a catalogue is refused.

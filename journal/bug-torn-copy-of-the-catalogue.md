@@ -21,4 +21,4 @@ We have not timed that on a large catalogue, where it will take at least as long
 
 A torn copy that an earlier build wrote has no sum, and gets only the integrity check, which it can pass. Nothing in it tells it from a catalogue that is upgraded in place.
 Rebuilding every such catalogue would mend it, but would end every unfinished upload and stop service at each upgrade, and cannot be done when the ledger is lost, which is when a copy is needed.
-`a_torn_copy_from_before_the_tally_is_refused` shows it, and is expected to fail.
+`a_torn_copy_from_before_the_tally_is_refused` showed it, and passes now that such a catalogue is refused.
