@@ -17,6 +17,7 @@ use super::kept::Own;
 use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
+use super::retry::first_answer;
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
@@ -36,6 +37,7 @@ impl AskQuote {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
+        first_answer(async || s3.account().await).await?;
         check_gateway_serves(&s3, genesis.key).await?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
