@@ -8,4 +8,4 @@
 
 **Test.** `put_does_not_replace_a_file_that_got_sse_c_since_its_listing`.
 
-**The cost.** `put` waits for another write to the same key that is in flight, where it used to overtake it. An overwrite reads one more row. The parts of a file of over 64 MiB are sent before the completion is refused, so they stay until their term ends, under no name.
+**The cost.** `put` waits for an encrypted write to the same key that is in flight. The first fix waited for any write, which a test of abandoned uploads caught, so an intent now says whether it is encrypted. An overwrite reads one more row. The parts of a file of over 64 MiB are sent before the completion is refused, so they stay until their term ends, under no name.

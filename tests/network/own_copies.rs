@@ -431,3 +431,23 @@ async fn nothing_vouches_for_a_file_until_its_repairs_have_been_decoded() {
     tokio::join!(gateway, command, meanwhile);
     wait_for("a clean audit", async || rig.cli(AUDIT).await.succeeded).await;
 }
+
+#[tokio::test]
+async fn put_does_not_overtake_an_sse_c_upload_that_is_in_flight() {
+    let (rig, url) = (three_nodes().start().await, "s3://lab/file");
+    rig.save("other", &random_bytes(1)).await;
+    fs::write(rig.path("key"), random_bytes(32)).unwrap();
+    fs::write(rig.path("file"), "secret").unwrap();
+    let (paused, s3, path) = (halt_ledger(&rig), rig.s3(), rig.path("file"));
+    let plain = s3.upload(BUCKET, "file", &path, &[]).unwrap();
+    let overtake = async {
+        let is_in_flight = async || rig.gateways()[0].metric("writes_in_flight").await == 1.0;
+        wait_for("the encrypted upload", is_in_flight).await;
+        let refusal = tokio::time::timeout(rig::PATIENCE, plain.send(|_| ())).await;
+        paused.iter().for_each(Process::resume);
+        assert!(refusal.expect("it was taken").is_err_and(|error| error.is_refusal()));
+    };
+    let encrypt = rig.aws(["s3", "cp", "file", url, "--sse-c=AES256", "--sse-c-key=fileb://key"]);
+    tokio::join!(encrypt, overtake).0.ok();
+    assert_eq!(plain.send(|_| ()).await, Err(client::s3::S3Error::Encrypted));
+}

@@ -45,6 +45,8 @@ pub struct Intent {
     pub deletes_file: bool,
     /// Its bucket must then exist.
     pub adds_file: bool,
+    /// Whether that file has SSE-C.
+    pub is_encrypted: bool,
     /// Its bucket must then be empty.
     pub deletes_bucket: bool,
     /// It makes its bucket with no settings, or leaves one that exists as it is.
@@ -414,7 +416,7 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
             settings::judge(db, &intent.name.bucket, change)?
         }
         Some(Condition::Lock(change)) if flying.is_none() => locks::judge(db, change)?,
-        Some(Condition::Unencrypted) => judge_encryption(db, flying.as_ref(), newest_id)?,
+        Some(Condition::Unencrypted) => judge_encryption(db, &intent.name, newest_id)?,
         _ => intent.judge(flying.is_some(), newest),
     };
     if turn != Turn::Go {
@@ -432,9 +434,11 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
     Ok((version, if can_pay { Turn::Go } else { Turn::TooLittleCredit }))
 }
 
-/// An intent does not say whether its file has SSE-C, so one that is in flight is waited for.
-fn judge_encryption(db: Db, flying: Option<&Flying>, newest: Option<Serial>) -> Result<Turn> {
-    if flying.map(|it| it.version) > newest {
+/// An encrypted file that is in flight may or may not land, so it is waited for.
+fn judge_encryption(db: Db, name: &Name, newest: Option<Serial>) -> Result<Turn> {
+    let sql = "SELECT 1 FROM intents
+               WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND length(fingerprint) % 2 = 1";
+    if exists(db, sql, (&name.bucket.tenant, &name.bucket.name, name.key.as_bytes()))? {
         return Ok(Turn::Stale);
     }
     let claim = newest.map(|id| versions::claim(db, id)).transpose()?.flatten();
@@ -533,6 +537,7 @@ impl Intent {
             premises: Premises::default(),
             deletes_file,
             adds_file: false,
+            is_encrypted: false,
             deletes_bucket: false,
             makes_bucket: false,
             charge,
@@ -542,8 +547,10 @@ impl Intent {
         }
     }
 
-    fn print(&self) -> &[u8] {
-        self.fingerprint.as_ref().map_or(&[], |hash| hash.as_slice())
+    /// The fingerprint, if any, and one byte more for a file that has SSE-C.
+    fn print(&self) -> Vec<u8> {
+        let hash = self.fingerprint.iter().flat_map(|hash| *hash.as_bytes());
+        hash.chain(self.is_encrypted.then_some(1)).collect()
     }
 
     /// Only the newest write can be joined. An older one would hide the retry behind the newer.

@@ -176,6 +176,7 @@ parameters! {
     &String => |it| Self::Text(it.into()),
     Option<&String> => |it| it.map_or(Self::Null, Self::from),
     &[u8] => |it| Self::Bytes(it.into()),
+    Vec<u8> => |it| Self::Bytes(it),
 }
 
 macro_rules! columns {

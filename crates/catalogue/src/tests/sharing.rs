@@ -51,6 +51,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
         premises: Premises::default(),
         advance: Credits::ZERO,
         adds_file: false,
+        is_encrypted: false,
         deletes_bucket: false,
         makes_bucket: false,
         run,

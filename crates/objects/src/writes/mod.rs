@@ -332,6 +332,7 @@ impl Writes {
             part: kind.part(),
             deletes_file: kind == Kind::Deletion && !name.key.is_empty() && is_complete,
             adds_file: kind.file().is_some(),
+            is_encrypted: kind.file().is_some_and(|file| !file.encryption.is_empty()),
             deletes_bucket: kind == Kind::Deletion && name.key.is_empty(),
             makes_bucket: kind == Kind::Bucket,
             retags,
