@@ -13,6 +13,8 @@ use tokio::time::sleep;
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Short, because a role that waits out a long back-off after an outage misses proofs.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The same for a job that seldom runs. `JobKeepsFailing` needs a failure in every five minutes.
+const MAX_RARE_RETRY_PAUSE: Duration = Duration::from_secs(120);
 
 type Labels = [(&'static str, &'static str); 2];
 
@@ -33,7 +35,7 @@ impl Jobs {
     }
 
     /// Runs `job` now, and again `pause` after each success. A failure is logged and retried,
-    /// after a pause that doubles up to `pause` or two seconds, whichever is longer.
+    /// after a pause that doubles up to `pause`, but to at least two seconds and at most two minutes.
     pub fn repeat<F, E>(
         &mut self,
         name: &'static str,
@@ -57,7 +59,7 @@ impl Jobs {
                     Err(error) => {
                         failures.inc();
                         tracing::warn!(job = name, error = format!("{error:#}"), "job failed");
-                        let longest = pause.max(MAX_RETRY_PAUSE);
+                        let longest = pause.clamp(MAX_RETRY_PAUSE, MAX_RARE_RETRY_PAUSE);
                         retry_pause = (retry_pause * 2).clamp(FIRST_RETRY_PAUSE, longest);
                         retry_pause
                     }

@@ -83,3 +83,16 @@ fn lowering_a_threads_priority_leaves_the_others_alone() {
     assert_eq!(lowered.join().unwrap().unwrap(), 19);
     assert_eq!(priority(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_seldom_runs_goes_on_failing_often_enough_for_its_alert() {
+    let mut jobs = Jobs::new(&mut Registry::default());
+    let (report, mut reports) = tokio::sync::mpsc::unbounded_channel();
+    jobs.repeat("renewals", Duration::from_secs(1800), move || {
+        report.send(()).unwrap();
+        std::future::ready(Err("no"))
+    });
+    for _ in 0..30 {
+        timeout(Duration::from_secs(300), reports.recv()).await.expect("a failure in five minutes");
+    }
+}
