@@ -89,3 +89,19 @@ async fn a_fixity_report_shows_each_file_s_lock() {
     let page = std::fs::read_to_string(rig.path("audit.html")).unwrap();
     assert_eq!(page.matches("Locked in governance mode until").count(), 1);
 }
+
+#[tokio::test]
+async fn the_operator_is_not_told_that_a_lock_s_credit_is_left() {
+    let rig = three_nodes().start().await;
+    Tenants::edit(&config(&rig).tenants_file, |it| it.credit("lab", Credits(1 << 50))).unwrap();
+    let aws =
+        async |words: &str| rig.aws(format!("s3api {words} --bucket={BUCKET}").split(' ')).await;
+    aws("create-bucket --object-lock-enabled-for-bucket").await.ok();
+    let lock = "--object-lock-mode=COMPLIANCE --object-lock-retain-until-date=2140-01-01T00:00:00Z";
+    aws(&format!("put-object --key=file --body=profile.toml {lock}")).await.ok();
+    let config = rig.gateways()[0].file("config.toml");
+    let list = rig.cli(["gateway", "tenant", "list", "--json", "--config", &config]).await;
+    let (listed, own): (Value, _) = (list.json(), rig.s3().account().await.unwrap());
+    assert!(own.set_aside > Credits::ZERO);
+    assert_eq!(listed["balance"], own.balance.0);
+}

@@ -180,6 +180,11 @@ impl Site {
         apart(|| billing::usage(&*self.reader()?, tenant))
     }
 
+    /// The credit that a tenant's locks have set aside.
+    pub fn set_aside(&self, tenant: &str) -> Result<protocol::Credits> {
+        apart(|| locks::set_aside(&*self.reader()?, tenant))
+    }
+
     /// Whether the catalogue has been compared with the ledger, and has read all that it then lacked.
     pub fn is_whole(&self) -> Result<bool> {
         if self.is_missing() {

@@ -68,6 +68,11 @@ pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
     config.site().usage(tenant)
 }
 
+/// The credit that a tenant's locks have set aside, if the gateway [`knows_usage`].
+pub fn set_aside(config: &Config, tenant: &str) -> Result<protocol::Credits, CatalogueError> {
+    config.site().set_aside(tenant)
+}
+
 /// Whether [`usage`] was ever right. A catalogue that is new or has gaps counts too little.
 pub fn knows_usage(config: &Config) -> Result<bool, CatalogueError> {
     config.site().is_whole()

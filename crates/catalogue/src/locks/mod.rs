@@ -85,11 +85,7 @@ impl Catalogue {
 
     /// The credit that a tenant's locks have set aside.
     pub async fn set_aside_for_locks(&self, tenant: String) -> Result<Credits> {
-        let sql = "SELECT reserved - (SELECT CAST(coalesce(sum(charge), 0) AS BIGINT)
-                                      FROM intents WHERE tenant = ?1)
-                   FROM usage WHERE tenant = ?1";
-        let found = self.db.read(move |db| first(db, sql, (&tenant,), |row| row.get(0))).await?;
-        Ok(Credits(found.unwrap_or(0)))
+        self.db.read(move |db| set_aside(db, &tenant)).await
     }
 
     /// The versions with this prefix that are locked now, from after this key and version.
@@ -161,4 +157,11 @@ fn newest(db: Db, file: Serial) -> Result<(Serial, Lock)> {
     let sql = "SELECT set_by, state FROM locks WHERE file = ?1";
     let found = first(db, sql, (file.0,), |row: &Row| Ok((Serial(row.get(0)?), row.decode(1)?)))?;
     Ok(found.unwrap_or((file, Lock::default())))
+}
+
+pub(crate) fn set_aside(db: Db, tenant: &str) -> Result<Credits> {
+    let sql = "SELECT reserved - (SELECT CAST(coalesce(sum(charge), 0) AS BIGINT)
+                                  FROM intents WHERE tenant = ?1)
+               FROM usage WHERE tenant = ?1";
+    Ok(Credits(first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0)))
 }

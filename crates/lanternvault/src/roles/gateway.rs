@@ -261,7 +261,8 @@ async fn list(config: &gateway::Config, out: Output) -> Result<()> {
     tenants.names().try_for_each(|name| {
         let (credit, keys) = (tenants.credit_of(name), tenants.keys_of(name).collect::<Vec<_>>());
         let Usage { spent, bytes, versions } = gateway::usage(config, name)?;
-        let balance = credit.0.saturating_sub(spent.0);
+        let set_aside = if is_known { gateway::set_aside(config, name)?.0 } else { 0 };
+        let balance = credit.0.saturating_sub(spent.0).saturating_sub(set_aside);
         let (left, paid) = (count(balance, "credit"), grouped(spent.0));
         let (files, saved) = (count(versions, "file"), size(bytes));
         let limit = |id| tenants.scope_of(id).filter(|scope| !scope.is_unlimited());
@@ -271,17 +272,22 @@ async fn list(config: &gateway::Config, out: Output) -> Result<()> {
         let scopes: BTreeMap<_, _> = keys.iter().filter_map(|&id| Some((id, limit(id)?))).collect();
         let unknown = format!("given {}, and has spent an unknown part", count(credit.0, "credit"));
         let account = match (is_whole, is_current) {
+            (true, true) if set_aside > 0 => {
+                let locked = grouped(set_aside);
+                format!("{left} left, after {paid} for {files} ({saved}) and {locked} for locks")
+            }
             (true, true) => format!("{left} left, after {paid} for {files} ({saved})"),
             (true, false) => format!("{unknown}; last recorded here: {paid} for {files} ({saved})"),
             (false, _) => unknown,
         };
         let last_recorded =
             is_whole.then(|| json!({ "spent": spent, "files": versions, "bytes": bytes }));
-        let [spent, balance, versions, bytes] =
-            [spent.0, balance, versions, bytes].map(|figure| is_known.then_some(figure));
+        let [spent, set_aside, balance, versions, bytes] =
+            [spent.0, set_aside, balance, versions, bytes].map(|figure| is_known.then_some(figure));
         out.show(
             json!({
                 "name": name, "credit": credit, "spent": spent, "balance": balance,
+                "set_aside": set_aside,
                 "files": versions, "bytes": bytes, "keys": keys, "scopes": scopes,
                 "wait_sealed": tenants.waits_for_seal(name), "last_recorded": last_recorded,
             }),
