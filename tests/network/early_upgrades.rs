@@ -11,7 +11,7 @@ use protocol::{Tick, Window};
 use rig::{Stored, wait_for};
 use tokio::task::JoinSet;
 
-const UNMIGRATED: &str = "the catalogue is b1aef5fb's";
+const UNMIGRATED: &str = "the catalogue is an earlier release's";
 
 #[tokio::test]
 async fn a_gateway_leaves_its_catalogue_as_it_is_while_the_ledger_is_the_previous_releases() {

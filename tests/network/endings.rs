@@ -430,7 +430,9 @@ async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     }
     sql += "ALTER TABLE runs DROP vouched;";
     sql += "ALTER TABLE runs DROP commits; ALTER TABLE versions DROP checksum;";
-    for column in ["log_marks", "unheeded", "outwaited"] {
+    let later =
+        "log_marks unheeded outwaited files_doubted_below unlocked_from reviewed_through served_in";
+    for column in later.split(' ') {
         sql += &format!("ALTER TABLE head DROP {column};");
     }
     for column in "unchecked_from settled_through was_current bookmark_history".split(' ') {

@@ -18,7 +18,7 @@ impl Catalogue {
         let (from, to) = period.months().into_inner();
         let read = move |db: Db| {
             // A read-only gateway does not migrate its catalogue.
-            if db.schema_version()? != schema::VERSION {
+            if db.schema_version()? == schema::RELEASE_0_1 {
                 let earlier = super::billing::usage(db, &tenant)?.spent.0;
                 return Ok(Itemised { lines: Vec::new(), earlier });
             }

@@ -14,7 +14,6 @@
 //! A sector that is given up may have hidden a file however long that is paid for. So all files from
 //! before are then doubted by their serials too. Those are still renewed and charged for as usual.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
@@ -23,9 +22,8 @@ use metadata::lock::Lock;
 use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use metadata::settings::Settings;
-use protocol::{SectorId, Window};
+use protocol::Window;
 
-use super::aftermath::Aftermath;
 use super::sql::{Db, Row, all, all_rows, exists, first, run};
 use super::{Catalogue, Result, SettingsEntry, Version, classes, dues, locks, schema, serials};
 
@@ -52,13 +50,12 @@ impl Catalogue {
         self.db.write(write).await
     }
 
-    /// Doubts for good the files from before the serial at which each of these sectors was given up.
-    pub async fn doubt_files_below(&self, given_up: BTreeMap<SectorId, Serial>) -> Result<()> {
+    /// Doubts for good the files from before the serial at which a sector was given up.
+    pub async fn doubt_files_below(&self, serial: Serial) -> Result<()> {
         let cache = self.doubted_below.clone();
         let write = move |db: Db| {
-            given_up
-                .iter()
-                .try_for_each(|(&id, &serial)| Aftermath::GivenUp.note(db, id, serial))?;
+            let sql = "UPDATE head SET files_doubted_below = ?1 WHERE files_doubted_below < ?1";
+            run(db, sql, (serial.0,))?;
             cache.refresh(db)
         };
         self.db.write(write).await
@@ -141,10 +138,14 @@ impl DoubtedBelow {
     }
 
     pub(crate) fn refresh(&self, db: Db) -> Result<()> {
-        if db.schema_version()? == schema::VERSION {
+        // A read-only gateway does not migrate its catalogue.
+        let version = db.schema_version()?;
+        if version > schema::RELEASE_0_1 {
             self.entries.store(below(db)?.0, Ordering::Relaxed);
-            let given_up = Aftermath::GivenUp.serial(db, "max")?.unwrap_or_default();
-            self.files.store(given_up.0, Ordering::Relaxed);
+        }
+        if version > schema::RELEASE_0_2 {
+            let serial = first(db, "SELECT files_doubted_below FROM head", (), |row| row.get(0))?;
+            self.files.store(serial.unwrap_or_default(), Ordering::Relaxed);
         }
         Ok(())
     }

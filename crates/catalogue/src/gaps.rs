@@ -15,9 +15,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::{SectorId, Window};
 
-use super::aftermath::Aftermath;
 use super::sql::{Db, all, changes, exists, first, run};
-use super::{Catalogue, Result, doubts, serials};
+use super::{Catalogue, Result, doubts, late_locks, serials};
 
 /// Few enough that a heartbeat is not held up.
 const GAPS_PER_WRITE: usize = 1000;
@@ -80,7 +79,7 @@ impl Catalogue {
     /// The newest sector comes first.
     pub async fn gaps(&self) -> Result<Vec<Gap>> {
         let sql = "SELECT sector, first_segment, end_segment, floor, horizon FROM gaps
-                   WHERE horizon >= 0 ORDER BY sector DESC, first_segment DESC";
+                   ORDER BY sector DESC, first_segment DESC";
         let read = move |db: Db| {
             all(db, sql, (), |row| {
                 Ok(Gap {
@@ -105,7 +104,7 @@ impl Catalogue {
             }
             unread.iter().cloned().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))?;
             if let Some(horizon) = gap.horizon {
-                Aftermath::Unlocked.note(db, gap.sector, horizon)?;
+                late_locks::note(db, horizon)?;
             }
             doubt_if_complete(db, doubted_before)
         };
@@ -171,7 +170,7 @@ pub(crate) fn are_listed(db: Db) -> Result<bool> {
 }
 
 pub(crate) fn any(db: Db) -> Result<bool> {
-    exists(db, "SELECT 1 FROM gaps WHERE horizon >= 0 LIMIT 1", ())
+    exists(db, "SELECT 1 FROM gaps LIMIT 1", ())
 }
 
 fn doubt_if_complete(db: Db, paid_before: Window) -> Result<()> {

@@ -8,7 +8,6 @@
 #![expect(missing_docs, reason = "it is a layer of the gateway, and names say what most items are")]
 
 mod advances;
-mod aftermath;
 mod billing;
 mod bookmark;
 mod buckets;
@@ -26,6 +25,7 @@ pub mod fixtures;
 mod gaps;
 mod group;
 mod intents;
+mod late_locks;
 mod leeway;
 mod link;
 mod listing;

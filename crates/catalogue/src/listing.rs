@@ -92,7 +92,7 @@ impl Catalogue {
 
 fn list(db: Db, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Page> {
     // A read-only gateway serves a catalogue that has not been migrated, and lacks this column.
-    let column = if db.schema_version()? == schema::VERSION { "checksum" } else { "NULL" };
+    let column = if db.schema_version()? > schema::RELEASE_0_1 { "checksum" } else { "NULL" };
     let sql = &sql.replace("checksum", column);
     let bucket = buckets::id(db, &query.bucket)?;
     // The empty key has the bucket's own entries.

@@ -129,8 +129,12 @@ impl Postgres {
         if !self.has_table("row_counts")? {
             return Err(schema::too_old());
         }
-        // Without its last row, `migrations` passes this schema off as the previous one.
-        if version < schema::VERSION && !self.has_table("lost_entries")? {
+        // Without its last rows, `migrations` passes a schema off as an earlier one.
+        let sql = "SELECT 1 FROM pg_attribute
+                   WHERE attrelid = to_regclass('head') AND attname = 'reviewed_through'";
+        if (version == schema::RELEASE_0_1 && !self.has_table("lost_entries")?)
+            || (version == schema::RELEASE_0_2 && exists(self, sql, ())?)
+        {
             return Err(marks::partly_restored());
         }
         marks::check(self)

@@ -2,8 +2,7 @@
 //! only some of their places.
 //!
 //! No index leads to them, so the pass goes a page at a time while the gateways serve. How far it has
-//! come is kept as a negative row of `undone_files`, so each catalogue is reviewed once, and so is
-//! a backup from before that.
+//! come is kept in the catalogue, so each is reviewed once, and so is a backup from before that.
 
 use std::collections::BTreeMap;
 
@@ -39,17 +38,14 @@ pub struct Reviewed {
 impl Catalogue {
     /// The version after which the review goes on.
     pub async fn reviewed_through(&self) -> Result<Serial> {
-        let sql = "SELECT -version FROM undone_files WHERE version < 0";
+        let sql = "SELECT reviewed_through FROM head";
         let found = self.db.read(|db| first(db, sql, (), |row| row.get(0))).await?;
         Ok(Serial(found.unwrap_or(0)))
     }
 
     pub async fn mark_reviewed(&self, through: Serial) -> Result<()> {
-        let write = move |db: Db| {
-            run(db, "DELETE FROM undone_files WHERE version < 0", ())?;
-            run(db, "INSERT INTO undone_files VALUES (?1)", (-through.0,))
-        };
-        self.db.write(write).await
+        let sql = "UPDATE head SET reviewed_through = ?1";
+        self.db.write(move |db| run(db, sql, (through.0,))).await
     }
 
     /// Gives the next few versions their classes, if they lack them. `None` if the review is over.

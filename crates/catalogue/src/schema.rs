@@ -1,8 +1,8 @@
-//! The schema, and the one migration: from that of b1aef5fb, the previous release.
+//! The schema, and the migration from those of earlier releases.
 //!
 //! Opening a catalogue never migrates it. A gateway that will write asks for that once the ledger
-//! has answered, so an upgrade that is abandoned before then leaves the catalogue as it was. The
-//! migration adds only columns that no request needs, so a read-only gateway serves either schema.
+//! has been migrated, so an upgrade that is abandoned before then leaves the catalogue as it was. The
+//! migration adds only columns that no request needs, so a read-only gateway serves any schema.
 
 use protocol::Tick;
 
@@ -11,9 +11,11 @@ use super::sql::{Db, exists};
 use super::{Catalogue, CatalogueError, Result};
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
-pub(crate) const VERSION: i64 = 25;
-const UPGRADE: &str = include_str!("upgrade.sql");
-const PREVIOUS_VERSION: i64 = 24;
+pub(crate) const VERSION: i64 = 26;
+pub(crate) const RELEASE_0_1: i64 = 24;
+pub(crate) const RELEASE_0_2: i64 = 25;
+const FROM_0_1: &str = include_str!("from_0_1.sql");
+const FROM_0_2: &str = include_str!("from_0_2.sql");
 
 const HOW_TO_REBUILD: &str = "stop its gateways, and move catalogue.sqlite* away or give \
                               PostgreSQL an empty database. It is then rebuilt from the network";
@@ -38,16 +40,21 @@ impl Catalogue {
         Ok(self.db.read(|db| db.schema_version()).await? != VERSION)
     }
 
-    /// Migrates a catalogue of b1aef5fb in one transaction, given the ledger's time.
+    /// Migrates an earlier release's catalogue in one transaction, given the ledger's time.
     pub async fn migrate(&self, now: Tick) -> Result<()> {
         self.db.write(move |db| migrate(db, now)).await
     }
 }
 
 fn migrate(db: Db, now: Tick) -> Result<()> {
-    if db.schema_version()? != PREVIOUS_VERSION {
-        return Ok(());
+    match db.schema_version()? {
+        RELEASE_0_1 => migrate_from_0_1(db, now),
+        RELEASE_0_2 => db.change_schema(FROM_0_2, VERSION),
+        _ => Ok(()),
     }
+}
+
+fn migrate_from_0_1(db: Db, now: Tick) -> Result<()> {
     if exists(db, RESTORE_IS_UNFINISHED, (now.0 / TICKS_PER_RESTORE, TICKS_PER_RESTORE))? {
         return Err(CatalogueError::Refused(format!(
             "it has not finished saving again what a restore of the ledger under b1aef5fb had lost. \
@@ -57,7 +64,7 @@ fn migrate(db: Db, now: Tick) -> Result<()> {
     }
     // Such a build could have left it torn, or ignorant of a file's second copy, with no trace.
     let must_rebuild = db.predates_b1aef5fb()?;
-    db.change_schema(UPGRADE, VERSION)?;
+    db.change_schema(&[FROM_0_1, FROM_0_2].concat(), VERSION)?;
     if must_rebuild {
         tracing::warn!("a build before b1aef5fb wrote this catalogue, so it is rebuilt once");
         let derived = tables(SCHEMA).map(|(table, _)| table);
@@ -70,14 +77,14 @@ fn migrate(db: Db, now: Tick) -> Result<()> {
 /// Those [`tables`] of today's schema that a catalogue of this version has.
 pub(crate) fn tables_of(version: i64) -> impl Iterator<Item = (&'static str, &'static str)> {
     tables(SCHEMA)
-        .filter(move |table| version == VERSION || tables(UPGRADE).all(|new| new != *table))
+        .filter(move |table| version > RELEASE_0_1 || tables(FROM_0_1).all(|new| new != *table))
 }
 
 /// Fails unless this release can open a schema of this version.
 pub(crate) fn check_version(version: i64) -> Result<()> {
     match version {
-        ..PREVIOUS_VERSION => Err(too_old()),
-        PREVIOUS_VERSION..=VERSION => Ok(()),
+        ..RELEASE_0_1 => Err(too_old()),
+        RELEASE_0_1..=VERSION => Ok(()),
         _ => Err(CatalogueError::Refused(format!(
             "a later release wrote it. Run that release, or else {HOW_TO_REBUILD}"
         ))),

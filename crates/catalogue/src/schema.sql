@@ -1,4 +1,4 @@
--- A change here needs the same in upgrade.sql. Statements name no columns when they insert, so a new
+-- A change here needs the same in from_0_2.sql. Statements name no columns when they insert, so a new
 -- column goes last.
 
 -- What there is only one of.
@@ -22,7 +22,15 @@ CREATE TABLE head (
     -- A bit for each verifier on whose word they do not use the leeway granted at `leeway_floor`.
     unheeded INTEGER NOT NULL DEFAULT 0,
     -- The last lease whose predecessors are known to answer no more.
-    outwaited INTEGER NOT NULL DEFAULT 0
+    outwaited INTEGER NOT NULL DEFAULT 0,
+    -- Files from before this serial are in doubt, since a sector was given up: see doubts.rs.
+    files_doubted_below INTEGER NOT NULL DEFAULT 0,
+    -- Unless it is 0, files from this serial on were saved while there was a gap: see late_locks.rs.
+    unlocked_from INTEGER NOT NULL DEFAULT 0,
+    -- See review.rs.
+    reviewed_through INTEGER NOT NULL DEFAULT 0,
+    -- The last window in which a gateway that held the lease is known to have served from it.
+    served_in INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 
@@ -210,8 +218,7 @@ CREATE TABLE due_totals (
     PRIMARY KEY (bucket, paid)
 ) STRICT, WITHOUT ROWID;
 
--- The files that are paid for beyond their ends, until their sectors have been renewed. A row with a
--- negative version is no file: see review.rs.
+-- The files that are paid for beyond their ends, until their sectors have been renewed.
 CREATE TABLE undone_files (version INTEGER PRIMARY KEY) STRICT;
 
 -- The entries that charged for renewals. Each is forgotten once it has ended.
@@ -354,8 +361,7 @@ CREATE TABLE bookmark (
 ) STRICT;
 
 -- Runs of segments that the bookmark has passed, but whose entries are not all recorded yet.
--- `horizon` is 0 until the gateways go into service without them. A row in which it is negative is
--- no gap: see aftermath.rs.
+-- `horizon` is 0 until the gateways go into service without them.
 CREATE TABLE gaps (
     sector INTEGER NOT NULL,
     first_segment INTEGER NOT NULL,

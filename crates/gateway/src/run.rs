@@ -140,7 +140,7 @@ async fn serve(
         } else {
             if catalogue.needs_migration().await? {
                 tracing::info!(
-                    "the catalogue is b1aef5fb's, and is migrated once the ledger has been"
+                    "the catalogue is an earlier release's, and is migrated once the ledger has been"
                 );
                 // Release 0.1 does not know this question, and there is no way back once it is answered.
                 let question = ReleaseOf(network.key().public());

@@ -120,7 +120,9 @@ impl Catalogue {
 
     /// A read-only gateway may be serving a catalogue that has not been migrated.
     pub(crate) async fn has_table_of_locks(&self) -> Result<bool> {
-        if !self.is_migrated.load(Ordering::Relaxed) && !self.needs_migration().await? {
+        if !self.is_migrated.load(Ordering::Relaxed)
+            && self.db.read(|db| db.schema_version()).await? > super::schema::RELEASE_0_1
+        {
             self.is_migrated.store(true, Ordering::Relaxed);
         }
         Ok(self.is_migrated.load(Ordering::Relaxed))

@@ -2,6 +2,7 @@
 
 use metadata::charges::Period;
 use metadata::checksum::Algorithm;
+use metadata::lock::Lock;
 use protocol::{LeaseId, Tick};
 
 use super::super::postgres::Postgres;
@@ -13,6 +14,7 @@ use super::sharing::intent;
 use super::*;
 
 on_both! {
+    a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole,
     the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue,
     a_catalogue_with_a_restore_to_finish_is_refused_and_left_as_it_was,
     a_catalogue_that_an_earlier_build_wrote_is_emptied_once_but_keeps_its_uploads,
@@ -20,6 +22,7 @@ on_both! {
 }
 
 const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
+const RELEASE_0_2: &str = include_str!("5031f425.sql");
 /// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
 const LENT_COLUMNS: &[(&str, &str)] =
     &[("runs", "commits"), ("runs", "vouched"), ("head", "unheeded"), ("versions", "checksum")];
@@ -93,18 +96,7 @@ fn structure(site: &Site) -> Vec<String> {
 }
 
 /// Gives a catalogue files, a lease, a write in flight and an unfinished upload, which it returns.
-async fn live_in(site: &Site) -> Serial {
-    let catalogue = open(site).await;
-    for (table, column) in LENT_COLUMNS {
-        let kind = match (*column, site) {
-            ("checksum", Site::Postgres(_)) => "BYTEA",
-            ("checksum", _) => "BLOB",
-            _ => "INTEGER",
-        };
-        let lend = format!("ALTER TABLE {table} ADD COLUMN {column} {kind}");
-        catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
-    }
-    catalogue.db.write(|db| db.batch(LENT_TABLE).and(db.batch(LENT_LOCKS))).await.unwrap();
+async fn fill(catalogue: &Catalogue) -> Serial {
     let newcomer = Newcomer { owner: "us".into(), post: "here".into(), folders: String::new() };
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
@@ -120,7 +112,23 @@ async fn live_in(site: &Site) -> Serial {
         .unwrap();
     catalogue.become_level(run, run).await.unwrap();
     catalogue.begin(Intent { credit: Credits(100), ..intent(run, "flying", "a") }).await.unwrap();
-    let upload = catalogue.add_upload(bucket().key("large"), Plan::default()).await.unwrap();
+    catalogue.add_upload(bucket().key("large"), Plan::default()).await.unwrap()
+}
+
+/// The same, with b1aef5fb's schema.
+async fn live_in(site: &Site) -> Serial {
+    let catalogue = open(site).await;
+    for (table, column) in LENT_COLUMNS {
+        let kind = match (*column, site) {
+            ("checksum", Site::Postgres(_)) => "BYTEA",
+            ("checksum", _) => "BLOB",
+            _ => "INTEGER",
+        };
+        let lend = format!("ALTER TABLE {table} ADD COLUMN {column} {kind}");
+        catalogue.db.write(move |db| db.batch(&lend)).await.unwrap();
+    }
+    catalogue.db.write(|db| db.batch(LENT_TABLE).and(db.batch(LENT_LOCKS))).await.unwrap();
+    let upload = fill(&catalogue).await;
     raw(site, |db| db.batch("DROP TABLE locks"));
     for (table, column) in LENT_COLUMNS {
         raw(site, |db| db.batch(&format!("ALTER TABLE {table} DROP COLUMN {column}")));
@@ -160,8 +168,40 @@ async fn the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue(s
     assert_eq!(rows(&site, "SELECT id FROM runs WHERE retired = 0"), [""; 0]);
     assert_eq!(algorithms(&catalogue).await, [None, Some(Algorithm::Sha1)]);
     drop(catalogue);
+    assert_is_like_a_new_one(site).await;
+}
 
-    // Each database is made to check all of itself again.
+async fn a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole(site: Site) {
+    create(&site, RELEASE_0_2, 25);
+    let catalogue = open(&site).await;
+    fill(&catalogue).await;
+    let lock = Lock { legal_hold: true, ..Lock::default() };
+    let held = Kind::File(metadata::File { lock, ..file().file().unwrap().clone() });
+    catalogue.record(receipt(4, "held", held)).await.unwrap();
+    catalogue.doubt_entries_below(Serial(5)).await.unwrap();
+    let everything = || {
+        (
+            contents(&site),
+            ["charges", "locks"].map(|it| rows(&site, &format!("SELECT * FROM {it}"))),
+        )
+    };
+    let before = everything();
+    for is_migrated in [false, true] {
+        let catalogue = open(&site).await;
+        assert_eq!(catalogue.needs_migration().await.unwrap(), !is_migrated);
+        assert_eq!(rows(&site, "SELECT id FROM runs WHERE retired = 0").is_empty(), is_migrated);
+        assert_eq!(catalogue.lock(Serial(4)).await.unwrap(), lock);
+        assert!(catalogue.doubts_lock(Serial(4), &lock));
+        assert_eq!(catalogue.charges("lab".into(), Period::All).await.unwrap().lines.len(), 1);
+        catalogue.migrate(Tick(5)).await.unwrap();
+        assert_eq!(everything(), before);
+    }
+    drop(catalogue);
+    assert_is_like_a_new_one(site).await;
+}
+
+/// Each database is made to check all of itself again.
+async fn assert_is_like_a_new_one(site: Site) {
     let (folder, server) = (tempfile::tempdir().unwrap(), ::database::Postgres::start());
     let new = match &site {
         Site::Postgres(_) => {
@@ -234,7 +274,7 @@ async fn a_catalogue_that_an_earlier_build_wrote_is_emptied_once_but_keeps_its_u
 
 async fn an_older_or_a_newer_schema_is_refused_and_left_as_it_was(site: Site) {
     create(&site, B1AEF5FB.split("CREATE TABLE past_bookmarks").next().unwrap(), 23);
-    for (version, cause) in [(23, "before b1aef5fb"), (26, "later release")] {
+    for (version, cause) in [(23, "before b1aef5fb"), (schema::VERSION + 1, "later release")] {
         raw(&site, |db| {
             db.begin_writing().and(db.change_schema("", version)).and(db.batch("COMMIT"))
         });

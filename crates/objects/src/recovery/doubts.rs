@@ -39,8 +39,8 @@ impl Recovery {
     }
 
     pub(super) async fn doubt_by_serials(&self, statement: &Statement) -> Result<(), CatchUpError> {
-        if !statement.given_up.is_empty() {
-            self.catalogue.doubt_files_below(statement.given_up.clone()).await?;
+        if let Some(&serial) = statement.given_up.values().max() {
+            self.catalogue.doubt_files_below(serial).await?;
         }
         Ok(self.catalogue.doubt_entries_below(statement.doubted_below).await?)
     }

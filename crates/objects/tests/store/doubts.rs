@@ -37,10 +37,7 @@ async fn assert_is_doubted(store: &Store) {
 /// Returns once a rebuild has listed its gaps, and has failed to read one.
 async fn until_it_waits(home: &Path) {
     let site = Site::Sqlite(home.join("catalogue.sqlite"));
-    until("a rebuild", async || {
-        site.count("gaps CROSS JOIN bookmark WHERE horizon >= 0") == Some(1)
-    })
-    .await;
+    until("a rebuild", async || site.count("gaps CROSS JOIN bookmark") == Some(1)).await;
 }
 
 /// Leaves a catalogue that has gone into service without a sector.
@@ -148,7 +145,8 @@ async fn save_under_an_unread_default(standin: &StandIn, folder: &Path, home: &P
 /// The version of "plain" and its lock, once no file is waiting for a default.
 async fn settled_lock(store: &Store, home: &Path) -> (Serial, Lock) {
     let site = Site::Sqlite(home.join("catalogue.sqlite"));
-    until("the defaults", async || site.count("gaps") == Some(0)).await;
+    let done = "head WHERE unlocked_from = 0 AND NOT EXISTS (SELECT 1 FROM gaps)";
+    until("the defaults", async || site.count(done) == Some(1)).await;
     let version = Serial(claim_of(store, "plain").await.entry.label.version.cast_signed());
     (version, store.reads.lock(version).await.unwrap())
 }
@@ -166,7 +164,7 @@ async fn a_late_default_that_was_removed_is_not_put_back() {
         store.retention.change_lock((&name, version), &Authority::default(), remove).await.unwrap();
     })
     .await;
-    let another_pass = "INSERT INTO gaps VALUES (0, 4294967294, 4294967294, 0, -1)";
+    let another_pass = "UPDATE head SET unlocked_from = 1";
     Site::Sqlite(home.join("catalogue.sqlite")).run_sql(another_pass).unwrap();
     let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
     assert_eq!(lock.retention, None);

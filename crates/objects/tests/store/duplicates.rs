@@ -57,7 +57,7 @@ async fn a_duplicate_that_an_earlier_release_did_not_renew_is_renewed_at_the_sta
 
     standin.change(|world| world.sectors.get_mut(&second).unwrap().ends = first_end);
     let site = Site::Sqlite(home.join("catalogue.sqlite"));
-    site.run_sql("DELETE FROM undone_files").unwrap();
+    site.run_sql("UPDATE head SET reviewed_through = 0").unwrap();
     run(&standin, &home, async |_| until_all_outlast(&standin, &[second], first_end).await).await;
 }
 

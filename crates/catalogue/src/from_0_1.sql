@@ -1,7 +1,4 @@
--- From the schema of b1aef5fb to schema.sql.
-
--- Its gateways cannot use the result, so they are fenced, and their writes in flight are settled.
-UPDATE runs SET retired = 1;
+-- From the schema of release 0.1, b1aef5fb, to that of release 0.2.
 
 ALTER TABLE head DROP COLUMN history;
 ALTER TABLE head DROP COLUMN unchecked_from;
