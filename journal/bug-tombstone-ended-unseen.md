@@ -36,4 +36,5 @@ The tombstones' date could not be the trigger, since it leaves out settings and 
 - Such a rebuild doubts even settings and tags that were changed the day before. A narrower rule is possible: if each new copy said when it was saved, only those with no copy from the last term would be in doubt.
 - Settings or tags that have ended, with nothing older under them, leave the defaults or no tags, and no error. To doubt those would refuse every plain copy of an older file.
 - A doubted bucket still takes writes, lists its versions and is on the lab's page.
-- If a catalogue and its usage file are put back together, from over a term ago, and every later sector has ended, that looks exactly like a gateway that was down.
+
+A catalogue and its usage file that are put back together have [a page of their own](bug-backup-from-a-term-ago.md).

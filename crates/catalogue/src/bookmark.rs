@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{Certified, Contents, PlacedBatch, Saved, SectorId};
+use protocol::{Certified, Contents, PlacedBatch, Saved, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, decoded, encoded, run};
+use super::sql::{Db, all, decoded, encoded, first, run};
 use super::{Catalogue, Result, RunId, runs};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,18 @@ pub struct Progress {
 impl Catalogue {
     pub async fn bookmark(&self) -> Result<Bookmark> {
         self.db.read(bookmark).await
+    }
+
+    /// The catalogue had every write that was acknowledged before this window, apart from its gaps.
+    pub async fn served_in(&self) -> Result<Window> {
+        let read = |db: Db| first(db, "SELECT served_in FROM head", (), |row| row.get(0));
+        Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
+    /// The lease must have been confirmed since this window began.
+    pub async fn mark_served_in(&self, window: Window) -> Result<()> {
+        let sql = "UPDATE head SET served_in = ?1 WHERE served_in < ?1";
+        self.db.write(move |db| run(db, sql, (window.0,))).await
     }
 
     /// The run that appends to each sector, among those that the bookmark has not passed.

@@ -192,20 +192,23 @@ impl Accounts {
         Ok(dues)
     }
 
-    /// Writes every tenant's usage to the file from which a rebuild starts.
+    /// Writes every tenant's usage to the file from which a rebuild starts, and dates the catalogue.
     pub(crate) async fn save_usage(&self) -> Result<(), Failure> {
         if !self.leadership.is_leader() {
             return Ok(());
         }
-        let _editing = self.statements.lock().await;
-        let (last, next_end) = (
-            self.statements.read().await?,
-            self.leadership.window().after(self.profile.term_windows),
-        );
+        let (editing, now) = (self.statements.lock().await, self.leadership.window());
+        let (last, next_end) =
+            (self.statements.read().await?, now.after(self.profile.term_windows));
         if let Some(statement) = self.catalogue.new_statement(last, next_end).await? {
             // A gateway that has lost its lease would leave out what its successor has charged.
             self.leadership.confirm_lease().await?;
             self.statements.write(statement).await?;
+        }
+        drop(editing);
+        if self.catalogue.served_in().await? < now {
+            self.leadership.confirm_lease().await?;
+            self.catalogue.mark_served_in(now).await?;
         }
         Ok(())
     }

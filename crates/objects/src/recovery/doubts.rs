@@ -70,6 +70,13 @@ impl Recovery {
         Ok(())
     }
 
+    /// Whether a sector could have been filled, and have ended, since the catalogue was last in
+    /// service. The ledger keeps no trace of one, so a backup then looks like the latest catalogue.
+    pub(super) async fn is_a_term_old(&self) -> Result<bool, CatchUpError> {
+        let served_in = self.catalogue.served_in().await?;
+        Ok(served_in.after(self.profile.term_windows) <= self.network.time().await?.window)
+    }
+
     /// A sector that has ended never returns, so one that is on the ledger was kept throughout.
     async fn lasts(
         &self,

@@ -101,7 +101,7 @@ impl Recovery {
     async fn settle_all(&self, retired: Vec<RunId>, is_intact: bool) -> Result<(), CatchUpError> {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
-        let statement = self.note_missed_entries(&survey).await?;
+        let statement = self.note_missed_entries(&survey, is_intact).await?;
         self.doubt_by_serials(&statement).await?;
         self.catalogue.restore_usage(statement).await?;
         self.catalogue.add_gaps(&survey.gaps()).await?;
@@ -123,12 +123,18 @@ impl Recovery {
     }
 
     /// Gives the last statement, once it has the doubts that this start calls for.
-    async fn note_missed_entries(&self, survey: &Survey) -> Result<Statement, CatchUpError> {
+    async fn note_missed_entries(
+        &self,
+        survey: &Survey,
+        is_intact: bool,
+    ) -> Result<Statement, CatchUpError> {
         let last = self.statements.read().await?;
         let (mut statement, claimed) = (last.clone(), self.catalogue.claimed_sectors().await?);
+        let is_new = survey.since == Bookmark::default() && claimed.is_empty();
         if self.catalogue.is_behind(&last).await?
             || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector))
             || !self.catalogue.gaps().await?.is_empty()
+            || (!is_intact && !is_new && self.is_a_term_old().await?)
         {
             self.add_doubts(&mut statement).await?;
         }

@@ -203,3 +203,56 @@ async fn a_catalogue_that_is_known_to_be_intact_doubts_nothing_for_a_lost_sector
     })
     .await;
 }
+
+/// Copies the files of one folder into another, in place of those that it had.
+fn copy_files(from: &Path, to: &Path) {
+    let files = |folder: &Path| {
+        let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.is_file()))
+    };
+    std::fs::create_dir_all(to).unwrap();
+    files(to).iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    for file in files(from) {
+        std::fs::copy(&file, to.join(file.file_name().unwrap())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_catalogue_and_a_usage_file_from_before_a_deletion_that_has_ended_doubt_the_file() {
+    let (standin, folder) = start(3).await;
+    let (home, elsewhere) = (folder.path().join("gateway"), folder.path().join("elsewhere"));
+    copy_files(folder.path(), &elsewhere);
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let sector = run(&standin, &elsewhere.join("gateway"), async |store| {
+        write(store, "file", Kind::Deletion, None).await;
+        claim_of(store, "file").await.record.place.sector
+    })
+    .await;
+    end_only(&standin, sector);
+    run(&standin, &home, assert_is_doubted).await;
+}
+
+#[tokio::test]
+async fn a_catalogue_that_has_served_within_a_term_doubts_nothing_without_its_usage_file() {
+    let (standin, folder) = start(3).await;
+    let (home, term) = (folder.path().join("gateway"), standin.genesis.profile.term_windows);
+    let (site, tenants) = (Site::Sqlite(home.join("catalogue.sqlite")), folder.path().join("kept"));
+    copy_files(folder.path(), &tenants);
+    standin.change(|world| world.window = protocol::Window(2 * term));
+    let settings = Settings { renewal_off: true, ..Settings::default() };
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Settings(settings.clone().into()), None).await;
+        until("its date", async || site.count("head WHERE served_in > 0") == Some(1)).await;
+    })
+    .await;
+    copy_files(&tenants, folder.path());
+    standin.change(|world| world.window = world.window.after(term / 2));
+    run(&standin, &home, async |store| {
+        assert_eq!(store.reads.settings_to_show(&fixtures::bucket()).await.unwrap(), settings);
+    })
+    .await;
+}
