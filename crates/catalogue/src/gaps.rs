@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use protocol::{SectorId, Window};
 
 use super::sql::{Db, all, changes, exists, first, run};
-use super::{Catalogue, Result, doubts, late_locks, serials};
+use super::{Catalogue, Result, doubts, serials};
 
 /// Few enough that a heartbeat is not held up.
 const GAPS_PER_WRITE: usize = 1000;
@@ -103,9 +103,6 @@ impl Catalogue {
                 return Ok(());
             }
             unread.iter().cloned().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))?;
-            if let Some(horizon) = gap.horizon {
-                late_locks::note(db, horizon)?;
-            }
             doubt_if_complete(db, doubted_before)
         };
         self.db.write(write).await

@@ -1,9 +1,11 @@
 //! Which files may have been saved while an unread sector hid their bucket's default lock.
 
-use metadata::names::Serial;
+use metadata::Kind;
+use metadata::lock::BucketLock;
+use metadata::names::{Bucket, Serial};
 
 use super::sql::{Db, exists, first, run};
-use super::{Catalogue, Result};
+use super::{Catalogue, Result, versions};
 
 impl Catalogue {
     /// The serial from which files may lack their bucket's default lock, if any may.
@@ -18,6 +20,26 @@ impl Catalogue {
         self.db.read(move |db| exists(db, sql, (serial.0,))).await
     }
 
+    /// A bucket's Object Lock just before this serial, if the entry that set it has not ended.
+    pub async fn bucket_lock_before(
+        &self,
+        bucket: &Bucket,
+        serial: Serial,
+    ) -> Result<Option<BucketLock>> {
+        let name = bucket.key("");
+        let read = move |db: Db| {
+            for term in versions::history(db, &name, (-serial.0, 0), i64::MAX)? {
+                match versions::load(db, term)?.map(|it| it.metadata.kind) {
+                    Some(Kind::Bucket) => {}
+                    Some(Kind::Settings(settings)) => return Ok(settings.object_lock),
+                    _ => break,
+                }
+            }
+            Ok(None)
+        };
+        self.db.read(read).await
+    }
+
     /// Notes that all files from this serial on have their locks.
     pub async fn mark_locked_from(&self, serial: Serial) -> Result<()> {
         let sql = "UPDATE head SET unlocked_from = 0 WHERE unlocked_from >= ?1";
@@ -25,8 +47,8 @@ impl Catalogue {
     }
 }
 
-/// Notes that the files from this serial on were saved while there was a gap.
-pub(crate) fn note(db: Db, horizon: Serial) -> Result<()> {
+/// Notes that this file was saved while there was a gap.
+pub(crate) fn note(db: Db, file: Serial) -> Result<()> {
     let sql = "UPDATE head SET unlocked_from = ?1 WHERE unlocked_from NOT BETWEEN 1 AND ?1";
-    run(db, sql, (horizon.0,))
+    run(db, sql, (file.0,))
 }

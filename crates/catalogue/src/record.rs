@@ -15,8 +15,8 @@ use super::group::Groupable;
 use super::sql::{Db, Value, all_rows, changes, decoded, encoded, run, run_rows};
 use super::versions::{self, Term};
 use super::{
-    Catalogue, Result, Witness, advances, billing, buckets, burials, doubts, dues, intents, leeway,
-    lock_slot, locks, renewals, settings, tags, uploads,
+    Catalogue, Result, Witness, advances, billing, buckets, burials, doubts, dues, intents,
+    late_locks, leeway, lock_slot, locks, renewals, settings, tags, uploads,
 };
 
 /// A receipt, with all that can be worked out before the writer takes it.
@@ -257,6 +257,9 @@ fn add_versions(db: Db, new: &[(i64, &Recording)]) -> Result<()> {
         let (newest, known_lock) = before[&version.0];
         let has_lock =
             known_lock.is_some() || entry.kind.file().is_some_and(|it| it.lock != Lock::default());
+        if entry.kind.file().is_some_and(|it| it.lock.awaits_default()) {
+            late_locks::note(db, version)?;
+        }
         locked.extend(has_lock.then_some(((bucket, key), version, entry)));
         match newest.map(Serial) {
             Some(newer) if newer > version => {

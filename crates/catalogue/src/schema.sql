@@ -25,7 +25,7 @@ CREATE TABLE head (
     outwaited INTEGER NOT NULL DEFAULT 0,
     -- Files from before this serial are in doubt, since a sector was given up: see doubts.rs.
     files_doubted_below INTEGER NOT NULL DEFAULT 0,
-    -- Unless it is 0, files from this serial on were saved while there was a gap: see late_locks.rs.
+    -- The first file that may await its bucket's default lock, or 0: see late_locks.rs.
     unlocked_from INTEGER NOT NULL DEFAULT 0,
     -- See review.rs.
     reviewed_through INTEGER NOT NULL DEFAULT 0,

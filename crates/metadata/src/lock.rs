@@ -15,6 +15,7 @@ pub struct Lock {
     /// can end them early.
     pub last_window: Window,
     /// Whether the retention is the bucket's default, whose date differs between a write and its retry.
+    /// With no retention, see [`Lock::awaits_default`].
     pub is_default: bool,
     pub legal_hold: bool,
 }
@@ -55,6 +56,11 @@ impl Lock {
         let until = TimeZone::UTC.to_timestamp(until).unwrap_or(Timestamp::MAX);
         let until = UnixTime(until.as_millisecond().max(0).cast_unsigned());
         Self { retention: Some(Retention { mode, until }), is_default: true, ..self }
+    }
+
+    /// Whether its file was saved while its bucket's default was unknown, and is to get that later.
+    pub fn awaits_default(&self) -> bool {
+        self.is_default && self.retention.is_none()
     }
 
     /// When it stops keeping its version, in milliseconds since 1970.

@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use catalogue::CatalogueError;
 use futures::future::join_all;
-use metadata::Metadata;
-use metadata::lock::Lock;
-use metadata::names::{Name, Serial};
+use metadata::lock::{BucketLock, Lock};
+use metadata::names::{Bucket, Name, Serial};
+use metadata::{Metadata, Rent, now_ms};
 use protocol::Claim;
 use tenants::Authority;
 
 use super::Retention;
 use crate::failure::Failure;
+
+/// Settings last one part in this many of a term after they are replaced. Older ones may then show.
+const LASTING_TERM_PARTS: u32 = 8;
 
 impl Retention {
     /// A file that cannot be locked, as when its tenant lacks the credit, is tried again in the next run.
@@ -20,7 +23,7 @@ impl Retention {
             return Ok(());
         }
         let Some(from) = self.catalogue.unlocked_from().await? else { return Ok(()) };
-        let (mut after, mut outcome) = (from, Ok(()));
+        let (mut after, mut outcome) = (from.just_before(), Ok(()));
         // A write that is in flight now may have been prepared before the gap closed.
         let bound = self.catalogue.serial_above_earlier_writes().await?;
         let bound = *self.defaults_known_from.get_or_init(|| bound);
@@ -46,15 +49,33 @@ impl Retention {
     ) -> Result<(), Failure> {
         let label = &claim.entry.label;
         let (name, entry) = (Name::of(label), Metadata::of(label).map_err(CatalogueError::from)?);
-        if entry.kind.file().is_some_and(|file| file.lock.retention.is_none())
-            && let Some(settings) = self.catalogue.settings(&name.bucket).await?
-            && settings.version < version
-            && let Some(default) = settings.into_settings().object_lock.and_then(|it| it.default)
+        if entry.kind.file().is_some_and(|file| file.lock.awaits_default())
+            && let Some(rent) = entry.rent
+            && let Some(BucketLock { default }) = self.lock_at(&name.bucket, version, rent).await?
+            && Lock::default().with_default(default, entry.modified_ms).until_ms() > now_ms()
             && !self.catalogue.was_unlocked(version).await?
+            && self.catalogue.lock(version).await?.awaits_default()
         {
-            let change = |lock: Lock| Ok(lock.with_default(Some(default), entry.modified_ms));
+            let change = |lock: Lock| Ok(lock.with_default(default, entry.modified_ms));
             return self.change_lock((&name, version), &Authority::default(), change).await;
         }
         Ok(())
+    }
+
+    /// The Object Lock that a bucket had when a file was saved, as far as that can still be known.
+    async fn lock_at(
+        &self,
+        bucket: &Bucket,
+        file: Serial,
+        rent: Rent,
+    ) -> Result<Option<BucketLock>, Failure> {
+        let sure_for = self.profile.window() * (self.profile.term_windows / LASTING_TERM_PARTS);
+        Ok(match self.catalogue.settings(bucket).await? {
+            Some(newest) if newest.version < file => newest.into_settings().object_lock,
+            Some(_) if self.accounts.time_since_saving(rent) <= sure_for => {
+                self.catalogue.bucket_lock_before(bucket, file).await?
+            }
+            _ => None,
+        })
     }
 }

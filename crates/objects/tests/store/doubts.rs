@@ -170,9 +170,25 @@ async fn a_late_default_that_was_removed_is_not_put_back() {
     assert_eq!(lock.retention, None);
 }
 
-/// An open bug, which `docs/reference/known-issues.md` lists.
 #[tokio::test]
-#[should_panic(expected = "a file has escaped its default lock")]
+async fn a_file_gets_that_default_although_the_settings_are_changed_first() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("second");
+    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    site.run_sql("UPDATE head SET unlocked_from = 0").unwrap();
+    run(&standin, &home, async |store| {
+        assert_eq!(settled_lock(store, &home).await.1.retention, None);
+        let settings = Settings { object_lock: Some(BucketLock::default()), ..Settings::default() };
+        write(store, "", Kind::Settings(settings.into()), None).await;
+    })
+    .await;
+    let home = folder.path().join("third");
+    let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
+    assert!(lock.retention.is_some());
+}
+
+#[tokio::test]
 async fn a_file_gets_that_default_although_the_catalogue_is_lost_again_first() {
     let (standin, folder) = start(3).await;
     save_under_an_unread_default(&standin, folder.path(), &folder.path().join("second")).await;
