@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use proof::Batch;
 use protocol::{Certified, Contents, PlacedBatch, Saved, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,26 @@ impl Catalogue {
     /// The run that appends to each sector, among those that the bookmark has not passed.
     pub async fn claimed_sectors(&self) -> Result<BTreeMap<SectorId, RunId>> {
         Ok(self.db.read(claimed).await?.into_iter().collect())
+    }
+
+    /// The claimed sectors whose runs have no write in flight.
+    pub async fn quiet_sectors(&self) -> Result<Vec<SectorId>> {
+        let sql = "SELECT id FROM sectors WHERE run NOT IN (SELECT run FROM intents)";
+        self.db.read(move |db| all(db, sql, (), |row| row.get(0).map(SectorId))).await
+    }
+
+    /// The batches whose certificates are recorded in each of a sector's segments, in order.
+    pub async fn certified_batches(&self, sector: SectorId) -> Result<BTreeMap<u32, Vec<Batch>>> {
+        let sql = "SELECT certificate FROM certificates WHERE sector = ?1 ORDER BY number";
+        let read = move |db: Db| all(db, sql, (sector.0,), |row| row.decode::<Certified<Saved>>(0));
+        let mut segments = BTreeMap::<_, Vec<_>>::new();
+        for certificate in self.db.read(read).await? {
+            if let Contents::Batch(PlacedBatch { segment, batch }) = certificate.statement.contents
+            {
+                segments.entry(segment).or_default().push(batch);
+            }
+        }
+        Ok(segments)
     }
 
     /// In each claimed sector, the last batch whose certificate is recorded.

@@ -22,6 +22,7 @@ use daemon::lock;
 use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::schedule::Schedule;
+use proof::{Layout, SectorRoot};
 use protocol::calls::question::{Locate, Now, SectorsOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::{Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, SectorInfo, Tick};
@@ -104,14 +105,16 @@ impl Recovery {
         let statement = self.note_missed_entries(&survey, is_intact).await?;
         self.doubt_by_serials(&statement).await?;
         self.catalogue.restore_usage(statement).await?;
+        let quiet = self.catalogue.quiet_sectors().await?;
+        let own = Vec::from_iter(survey.sectors.iter().filter(|it| quiet.contains(&it.id)));
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
-        let mut gaps = self.fill_gaps(is_intact).await?;
+        let mut gaps = self.fill_gaps(is_intact, &own).await?;
         let deadline = Instant::now() + self.wait_for_gaps;
         while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
-            gaps = self.fill_gaps(is_intact).await?;
+            gaps = self.fill_gaps(is_intact, &own).await?;
         }
         if !gaps.is_empty() {
             tracing::error!(
@@ -279,28 +282,49 @@ impl Recovery {
     pub(crate) async fn retry_gaps(&self) -> Result<(), CatchUpError> {
         if self.leadership.is_leader()
             && self.catalogue.incomplete().is_some()
-            && self.fill_gaps(false).await?.is_empty()
+            && self.fill_gaps(false, &[]).await?.is_empty()
         {
             tracing::info!("every sector has now been read, so the catalogue is complete");
         }
         Ok(())
     }
 
-    /// Tries each gap once, and returns those that remain.
-    async fn fill_gaps(&self, is_intact: bool) -> Result<Vec<Gap>, CatchUpError> {
+    /// Tries each gap once, and returns those that remain. The `own` sectors were filled by runs of
+    /// this catalogue that have left no write in flight.
+    async fn fill_gaps(
+        &self,
+        is_intact: bool,
+        own: &[&SectorInfo],
+    ) -> Result<Vec<Gap>, CatchUpError> {
         self.catalogue
             .doubt_files_paid_before(self.statements.read().await?.doubted_before)
             .await?;
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let narrow = |gap: Gap, mut attempt: Attempt| {
+        let narrow = |gap: Gap, mut attempt: Attempt| async move {
+            if (attempt.is_given_up || !attempt.unread.is_empty())
+                && let Some(sector) = own.iter().find(|it| it.id == gap.sector)
+                && self.has_every_batch_of(sector).await?
+            {
+                tracing::info!(sector = %gap.sector, "the catalogue has all that is in this sector");
+                attempt = Attempt::default();
+            }
             // An intact catalogue has every write that was acknowledged since it went into service.
             attempt.is_given_up &= !is_intact || gap.horizon.is_some();
-            self.narrow_gap(gap, attempt)
+            self.narrow_gap(gap, attempt).await
         };
         self.read_back(gaps, narrow).await?;
         Ok(self.catalogue.gaps().await?)
+    }
+
+    /// A write is in flight from before its batch is sent until it is recorded. So a run that has
+    /// recorded a batch's certificate, and has nothing in flight, has recorded all of that batch.
+    async fn has_every_batch_of(&self, sector: &SectorInfo) -> Result<bool, CatchUpError> {
+        let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(false) };
+        let segments = self.catalogue.certified_batches(sector.id).await?;
+        let roots = Vec::from_iter(segments.values().map(|batches| layout.data_root(batches)));
+        Ok(!roots.is_empty() && SectorRoot::of(&roots) == sector.data_root)
     }
 
     async fn read_back<F: Future<Output = Result<(), CatchUpError>>>(

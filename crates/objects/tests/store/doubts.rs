@@ -272,3 +272,56 @@ async fn a_catalogue_that_has_served_within_a_term_doubts_nothing_without_its_us
     })
     .await;
 }
+
+/// Saves "file", and then "lost" and `more` in a sector that is then lost. Gives that sector.
+async fn lose_the_last_sector(
+    standin: &StandIn,
+    home: &Path,
+    more: impl AsyncFnOnce(&Store),
+) -> SectorId {
+    run(standin, home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let lost = run(standin, home, async |store| {
+        write(store, "lost", fixtures::file(), Some(b"more bytes")).await;
+        more(store).await;
+        claim_of(store, "lost").await.record.place.sector
+    });
+    let lost = lost.await;
+    standin.change(|world| _ = world.lost.insert(lost));
+    lost
+}
+
+#[tokio::test]
+async fn nor_does_one_that_has_recorded_all_of_that_sector_whether_or_not_it_is_given_up() {
+    for is_given_up in [true, false] {
+        let (standin, folder) = start(3).await;
+        let home = folder.path().join("gateway");
+        let lost = Box::pin(lose_the_last_sector(&standin, &home, async |_| ())).await;
+        let options = match is_given_up {
+            true => Options { lost_sectors: vec![lost], ..options_in(&home) },
+            false => Options { serve_incomplete_after_s: Some(0), ..options_in(&home) },
+        };
+        run_with(&standin, options, async |store| {
+            assert_eq!(store.reads.incomplete(), None);
+            assert_eq!(contents(store, &["file"]).await.0, [Some(b"some bytes".to_vec())]);
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_that_has_only_some_of_that_sector_does() {
+    let (standin, folder) = start(3).await;
+    let [home, backup] = ["gateway", "backup"].map(|name| folder.path().join(name));
+    let lost = lose_the_last_sector(&standin, &home, async |store| {
+        copy_files(&home, &backup);
+        write(store, "file", Kind::Deletion, None).await;
+        let sector_of = async |key| claim_of(store, key).await.record.place.sector;
+        assert_eq!(sector_of("file").await, sector_of("lost").await);
+    });
+    let without = Options { lost_sectors: vec![Box::pin(lost).await], ..options_in(&backup) };
+    run_with(&standin, without, assert_is_doubted).await;
+}
