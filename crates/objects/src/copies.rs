@@ -9,6 +9,7 @@ use std::sync::Arc;
 use archive::Soundness;
 use catalogue::{Term, batches_of};
 use client::health::{Condition, Footprint, HealthChecker};
+use futures::FutureExt;
 use metadata::names::Serial;
 use protocol::{Claim, LaneId, Receipt, SectorId, Window};
 
@@ -74,6 +75,18 @@ impl Expiry {
             }
         }
         Ok(if assembled.is_unfinished { Search::Unfinished } else { Search::NoneIsBetter })
+    }
+
+    /// Whether the ledger knows that some of a version's bytes are lost, and it has no better copy.
+    pub(crate) async fn is_lost(&self, version: Serial, known: &Ends) -> Result<bool, Failure> {
+        let Some(claim) = self.catalogue.claim(version).await? else { return Ok(false) };
+        for piece in &claim.pieces {
+            let lane = LaneId { sector: piece.place.sector, segment: piece.place.index };
+            if self.soundness_of(lane, known).await? == Some(Soundness::Lost) {
+                return Ok(self.turn_to_better_copy(version).boxed().await? != Search::Moved);
+            }
+        }
+        Ok(false)
     }
 
     /// A copy with only passing replicas, if other lanes have all that a version's copies lack for that.

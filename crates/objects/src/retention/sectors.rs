@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use catalogue::{Due, Term};
 use futures::{StreamExt, TryStreamExt, stream};
 use metadata::names::Serial;
-use protocol::{SectorId, Window};
+use protocol::{Credits, SectorId, Window};
 
 use super::Retention;
 use crate::expiry::{Ends, SECTORS_AT_ONCE, first_end};
@@ -20,6 +20,7 @@ pub(super) type Goal = (Due, Window);
 /// What came of keeping some files. Those that have ended are in neither field.
 #[derive(Default)]
 pub(super) struct Kept {
+    /// A lost file is kept in case a holder returns, and its price here is zero.
     pub(super) files: Vec<Goal>,
     /// These are to be tried again.
     pub(super) failures: BTreeMap<Serial, Failure>,
@@ -48,8 +49,15 @@ impl Retention {
     pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Kept, Failure> {
         let now = self.network.time().await?.window;
         let known = &Ends::default();
-        let survey = |goal: Goal| async move {
-            (goal, Box::pin(self.sectors_to_keep(goal.0.version, now, known)).await)
+        let survey = |(mut file, until): Goal| async move {
+            let sectors = async {
+                if self.expiry.is_lost(file.version, known).await? {
+                    file.price = Credits::ZERO;
+                }
+                self.sectors_to_keep(file.version, now, known).await
+            };
+            let sectors = Box::pin(sectors).await;
+            ((file, until), sectors)
         };
         let surveyed: Vec<_> =
             stream::iter(goals).map(survey).buffered(SECTORS_AT_ONCE).collect().await;

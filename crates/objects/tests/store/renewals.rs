@@ -98,3 +98,14 @@ async fn an_ended_file_whose_duplicate_cannot_be_read_holds_up_no_renewal() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lost_file_is_not_charged_for_whether_or_not_it_is_held() {
+    for legal_hold in [false, true] {
+        let lock = Lock { legal_hold, ..Lock::default() };
+        Box::pin(assert_the_other_is_renewed(lock, async |standin, _, sector| {
+            standin.change(|world| _ = world.lost.insert(sector));
+        }))
+        .await;
+    }
+}
