@@ -16,6 +16,7 @@ mod charges;
 mod classes;
 mod continuity;
 mod counts;
+mod cross_check;
 mod database;
 mod doubts;
 mod dues;

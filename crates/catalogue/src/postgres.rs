@@ -199,6 +199,13 @@ impl Connection for Postgres {
         self.call(self.client.query(&statement, &params))?.iter().map(row).collect()
     }
 
+    fn scan_finds(&self, sql: &str) -> Result<bool> {
+        let usual = self.timeout.replace(SCHEMA_TIMEOUT);
+        let found = exists(self, sql, ());
+        self.timeout.set(usual);
+        found
+    }
+
     fn batch(&self, sql: &str) -> Result<()> {
         self.call(self.client.batch_execute(sql))
     }

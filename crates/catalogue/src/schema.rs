@@ -8,7 +8,7 @@ use protocol::Tick;
 
 use super::serials::TICKS_PER_RESTORE;
 use super::sql::{Db, exists};
-use super::{Catalogue, CatalogueError, Result};
+use super::{Catalogue, CatalogueError, Result, cross_check};
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
 pub(crate) const VERSION: i64 = 26;
@@ -42,19 +42,37 @@ impl Catalogue {
 
     /// Migrates an earlier release's catalogue in one transaction, given the ledger's time.
     pub async fn migrate(&self, now: Tick) -> Result<()> {
-        self.db.write(move |db| migrate(db, now)).await
+        let is_damaged =
+            self.needs_migration().await? && self.db.read(cross_check::finds_damage).await?;
+        self.db.write(move |db| migrate(db, now, is_damaged)).await
     }
 }
 
-fn migrate(db: Db, now: Tick) -> Result<()> {
-    match db.schema_version()? {
-        RELEASE_0_1 => migrate_from_0_1(db, now),
-        RELEASE_0_2 => db.change_schema(FROM_0_2, VERSION),
-        _ => Ok(()),
+fn migrate(db: Db, now: Tick, is_damaged: bool) -> Result<()> {
+    let (version, mut must_rebuild) = (db.schema_version()?, is_damaged);
+    match version {
+        RELEASE_0_1 => {
+            check_restores(db, now)?;
+            // Such a build could have left it torn, or ignorant of a file's second copy, with no trace.
+            must_rebuild |= db.predates_b1aef5fb()?;
+            db.change_schema(&[FROM_0_1, FROM_0_2].concat(), VERSION)?;
+        }
+        RELEASE_0_2 => db.change_schema(FROM_0_2, VERSION)?,
+        _ => return Ok(()),
     }
+    if must_rebuild {
+        tracing::warn!(
+            is_damaged,
+            "this catalogue is damaged, or is from before b1aef5fb, so it is rebuilt once"
+        );
+        let derived = tables(SCHEMA).map(|(table, _)| table);
+        db.empty(&Vec::from_iter(derived.filter(|table| !KEPT_BY_A_REBUILD.contains(table))))?;
+        db.batch(RESET_FOR_A_REBUILD)?;
+    }
+    if version == RELEASE_0_1 { super::versions::fill_checksum_column(db) } else { Ok(()) }
 }
 
-fn migrate_from_0_1(db: Db, now: Tick) -> Result<()> {
+fn check_restores(db: Db, now: Tick) -> Result<()> {
     if exists(db, RESTORE_IS_UNFINISHED, (now.0 / TICKS_PER_RESTORE, TICKS_PER_RESTORE))? {
         return Err(CatalogueError::Refused(format!(
             "it has not finished saving again what a restore of the ledger under b1aef5fb had lost. \
@@ -62,16 +80,7 @@ fn migrate_from_0_1(db: Db, now: Tick) -> Result<()> {
              from after that. To go on with only what the ledger has, {HOW_TO_REBUILD}"
         )));
     }
-    // Such a build could have left it torn, or ignorant of a file's second copy, with no trace.
-    let must_rebuild = db.predates_b1aef5fb()?;
-    db.change_schema(&[FROM_0_1, FROM_0_2].concat(), VERSION)?;
-    if must_rebuild {
-        tracing::warn!("a build before b1aef5fb wrote this catalogue, so it is rebuilt once");
-        let derived = tables(SCHEMA).map(|(table, _)| table);
-        db.empty(&Vec::from_iter(derived.filter(|table| !KEPT_BY_A_REBUILD.contains(table))))?;
-        db.batch(RESET_FOR_A_REBUILD)?;
-    }
-    super::versions::fill_checksum_column(db)
+    Ok(())
 }
 
 /// Those [`tables`] of today's schema that a catalogue of this version has.

@@ -17,6 +17,10 @@ pub(crate) trait Connection: Send {
         self.execute(sql, params).map(drop)
     }
     fn query(&self, sql: &str, params: &[Value]) -> Result<Vec<Row>>;
+    /// Whether a query gives any row. It may read whole tables, and take as long as a migration.
+    fn scan_finds(&self, sql: &str) -> Result<bool> {
+        Ok(!self.query(sql, &[])?.is_empty())
+    }
     /// Runs statements that have no parameters.
     fn batch(&self, sql: &str) -> Result<()>;
     /// Begins a transaction, which no other writer in any process overlaps.

@@ -14,6 +14,7 @@ use super::sharing::intent;
 use super::*;
 
 on_both! {
+    a_row_that_was_lost_before_any_was_counted_has_the_catalogue_rebuilt,
     a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole,
     the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue,
     a_catalogue_with_a_restore_to_finish_is_refused_and_left_as_it_was,
@@ -270,6 +271,59 @@ async fn a_catalogue_that_an_earlier_build_wrote_is_emptied_once_but_keeps_its_u
     let catalogue = open(&site).await;
     catalogue.migrate(Tick(5)).await.unwrap();
     assert_eq!(names::paged(&catalogue, Query::all(bucket()), false).await.len(), 1);
+}
+
+async fn a_row_that_was_lost_before_any_was_counted_has_the_catalogue_rebuilt(site: Site) {
+    create(&site, RELEASE_0_2, 25);
+    let catalogue = open(&site).await;
+    fill(&catalogue).await;
+    catalogue.record(receipt(4, "key", Kind::Deletion)).await.unwrap();
+    for damage in [
+        "DELETE FROM objects",
+        "DELETE FROM versions WHERE age = -4",
+        "DELETE FROM claims WHERE version = 3",
+        "DELETE FROM burials",
+        "DELETE FROM buckets",
+        "DELETE FROM versions WHERE age = -4; DELETE FROM claims WHERE version = 4",
+        "INSERT INTO objects SELECT bucket, key, age FROM versions WHERE age = -2",
+        "DELETE FROM objects; DELETE FROM versions; DELETE FROM claims; DELETE FROM burials",
+    ] {
+        raw(&site, |db| {
+            db.begin_writing().and(db.batch(damage))?;
+            assert!(cross_check::finds_damage(db)?, "{damage}");
+            db.batch("ROLLBACK")
+        });
+    }
+    raw(&site, |db| db.batch("DELETE FROM objects"));
+    catalogue.migrate(Tick(5)).await.unwrap();
+    assert_eq!(catalogue.bookmark().await.unwrap(), Bookmark::default());
+    catalogue.record(receipt(3, "other", file())).await.unwrap();
+    assert_eq!(names::paged(&catalogue, Query::all(bucket()), false).await.len(), 1);
+}
+
+/// An open bug: see `journal/bug-damaged-catalogue-was-migrated.md`.
+#[tokio::test]
+#[should_panic(expected = "its bookmark vouches for a file that it lacks")]
+async fn so_does_a_bookmark_that_is_newer_than_every_other_table() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = file_in(&folder);
+    create(&site, B1AEF5FB, 24);
+    live_in(&site).await;
+    raw(&site, |db| {
+        db.empty(&[
+            "objects",
+            "versions",
+            "claims",
+            "burials",
+            "dues",
+            "due_totals",
+            "certificates",
+        ])
+    });
+    let catalogue = open(&site).await;
+    catalogue.migrate(Tick(5)).await.unwrap();
+    let next = catalogue.bookmark().await.unwrap().next;
+    assert_eq!(next, SectorId(0), "its bookmark vouches for a file that it lacks");
 }
 
 async fn an_older_or_a_newer_schema_is_refused_and_left_as_it_was(site: Site) {
