@@ -8,6 +8,8 @@ mod doubts;
 mod duplicates;
 #[path = "store/renewals.rs"]
 mod renewals;
+#[path = "store/seals.rs"]
+mod seals;
 
 use std::path::Path;
 use std::sync::Arc;

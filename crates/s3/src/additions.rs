@@ -151,7 +151,7 @@ impl Api {
     async fn seal_if_asked(&self, request: &S3Request<Body>) -> S3Result<Option<Arc<Receipt>>> {
         match parameter(&request.uri, "receipt").as_deref() {
             Some("sealed") => {
-                Ok(Some(self.store.reads.sealed_receipt(self.claim(request).await?).await?))
+                Ok(Some(self.store.retention.sealed_receipt(self.claim(request).await?).await?))
             }
             Some("") | None => Ok(None),
             Some(_) => Err(s3_error!(InvalidArgument, "ask for `?receipt=sealed`")),

@@ -169,7 +169,7 @@ impl Api {
         let wait = async {
             if self.store.accounts.waits_for_seal(&name.bucket.tenant)? {
                 let saved = self.store.reads.claim(version).await?;
-                self.store.reads.sealed_receipt(saved.ok_or(Failure::NoSuchKey)?).await?;
+                self.store.retention.sealed_receipt(saved.ok_or(Failure::NoSuchKey)?).await?;
             }
             Ok::<_, Failure>(())
         };

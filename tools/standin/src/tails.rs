@@ -15,7 +15,7 @@ impl World {
 
     /// How many of a sector's segments its nodes have sealed.
     pub(crate) fn sealed_segments(&self, sector: &Sector) -> usize {
-        match self.holds_seals {
+        match self.holds_seals || sector.has_placeholder {
             true => 0,
             false => sector.roots.len() - usize::from(sector.is_filling()),
         }

@@ -103,6 +103,8 @@ pub struct Sector {
     pub owner: PublicKey,
     pub nodes: [Peer; REPLICAS],
     pub open: bool,
+    /// Whether a replica was replaced, before it had sealed anything, while the first segment was lost.
+    pub has_placeholder: bool,
     pub segments: Vec<Bytes>,
     /// Those of each segment.
     pub batches: Vec<Vec<Batch>>,
@@ -165,7 +167,7 @@ impl World {
             unsealed: (sector.roots.len() - self.sealed_segments(sector)) as u32,
             passing: !self.failing.contains(&id),
             unreadable: self.lost_segments(id),
-            placeholders: SegmentSet::EMPTY,
+            placeholders: SegmentSet::first((number == 0 && sector.has_placeholder).into()),
         };
         Some(SectorInfo {
             id,
@@ -259,6 +261,7 @@ impl World {
             owner,
             nodes,
             open: true,
+            has_placeholder: false,
             segments: Vec::new(),
             batches: Vec::new(),
             lane: None,

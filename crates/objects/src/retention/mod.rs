@@ -6,9 +6,11 @@ mod departed;
 mod entries;
 mod keeping;
 mod locks;
+mod moving;
 mod refresh;
 mod renewal;
 mod rescue;
+mod sealing;
 mod sectors;
 mod sweep;
 
@@ -17,10 +19,11 @@ use std::sync::{Arc, Mutex, OnceLock};
 use archive::Archive;
 use catalogue::{Catalogue, RunId};
 use client::Network;
+use daemon::Cache;
 use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
-use protocol::{Profile, Window};
+use protocol::{Claim, Profile, Window};
 use tenants::Roster;
 
 use self::renewal::RenewalMetrics;
@@ -28,6 +31,7 @@ pub(crate) use self::rescue::Rescue;
 use crate::accounts::Accounts;
 use crate::context::Handles;
 use crate::expiry::Expiry;
+use crate::failure::Failure;
 use crate::leadership::Leadership;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
@@ -55,6 +59,8 @@ pub struct Retention {
     /// No write from this serial on was begun while the catalogue had a gap.
     defaults_known_from: OnceLock<Serial>,
     renewals: RenewalMetrics,
+    /// The requests for one file's seal share its move.
+    moves: Cache<i64, Result<Claim, Failure>>,
 }
 
 impl Retention {
@@ -84,6 +90,7 @@ impl Retention {
             next_look_at_sectors: Mutex::default(),
             defaults_known_from: OnceLock::new(),
             renewals: RenewalMetrics::registered(registry),
+            moves: Cache::new(handles.profile.slot()),
         }
     }
 }

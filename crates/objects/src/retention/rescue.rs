@@ -9,10 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use archive::Draft;
-use catalogue::{Catalogue, CatalogueError, Gap, Term, Tombstone, Version};
+use catalogue::{Catalogue, CatalogueError, Gap, Tombstone, Version};
 use client::health::{Condition, Footprint, HealthChecker};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata};
 use protocol::calls::question::LossesOf;
@@ -214,7 +213,7 @@ impl Pass<'_> {
             }
             kind @ (Kind::Deletion | Kind::Bucket | Kind::Settings(_)) => {
                 let is_needed = kind == Kind::Deletion || self.is_newest(version, &claim).await?;
-                if is_needed && self.lasting_end(&claim).await?.is_some() {
+                if is_needed && retention.lasting_end(&claim).await?.is_some() {
                     retention.writes.save_entry(claim.entry.label, None).await?;
                 }
             }
@@ -229,7 +228,9 @@ impl Pass<'_> {
         let Some(known) = retention.catalogue.claim(version).await? else {
             return Ok(Outcome::Settled);
         };
-        let Some(old_end) = self.lasting_end(&damaged).await? else { return Ok(Outcome::Waiting) };
+        let Some(old_end) = retention.lasting_end(&damaged).await? else {
+            return Ok(Outcome::Waiting);
+        };
         let copy = match self.sound_copy(version, known).await? {
             Some(copy) => Arc::new(copy),
             None => match self.save_again(version, damaged).await? {
@@ -237,15 +238,7 @@ impl Pass<'_> {
                 None => return Ok(Outcome::Waiting),
             },
         };
-        // The old sectors may have been renewed for longer than a term, or be being renewed just now.
-        let now = retention.network.time().await?.window;
-        let ends = old_end.max(retention.schedule.renewed(retention.schedule.due_by(now), now));
-        let sectors = retention.expiry.ends_of_claim(&copy.claim).await?.ok_or(Failure::Damaged)?;
-        for (&sector, _) in sectors.iter().filter(|(_, last)| **last < ends) {
-            retention.renew_sector(sector, ends).await?;
-        }
-        let ends = sectors.into_values().min().unwrap_or_default().max(ends);
-        retention.catalogue.prefer_copy(copy, Term { version, ends }).await?;
+        retention.adopt_copy(version, copy, old_end).await?;
         tracing::info!(%version, "saved a file again that repair could not reach");
         Ok(Outcome::Settled)
     }
@@ -290,7 +283,7 @@ impl Pass<'_> {
         if !may_be_read {
             return Ok(None);
         }
-        let drafts = self.rewrite_parts(&receipt).await?;
+        let drafts = retention.rewrite_parts(&receipt).await?;
         let claim = receipt.claim;
         // What hides this version must be on the network first, or a rebuild would list it again.
         if let Some(newest) = self.newest_of(&claim).await?
@@ -300,39 +293,10 @@ impl Pass<'_> {
             let tombstone = Tombstone { name: Name::of(&claim.entry.label), newest: newest.id };
             retention.refresh_tombstone(&tombstone, newest).await?;
         }
-        if self.lasting_end(&claim).await?.is_none() {
+        if retention.lasting_end(&claim).await?.is_none() {
             return Ok(None);
         }
         retention.writes.save_and_record(claim.entry.label, Some(drafts)).await.map(Some)
-    }
-
-    /// Reads a file from nodes that the ledger may not name, and writes each part as new pieces.
-    async fn rewrite_parts(&self, receipt: &Receipt) -> Result<Vec<Draft>, Failure> {
-        let (reader, entry) = (self.retention.archive.reader(), &receipt.claim.entry);
-        reader.allow_search(receipt);
-        let (mut drafts, mut start) = (Vec::new(), 0);
-        for part in entry.parts() {
-            let size_bytes = part.size_bytes();
-            let mut writer = self.retention.archive.bulk_writer(&entry.label.tenant, size_bytes);
-            let mut bytes = Box::pin(reader.read(&receipt.claim, start..start + size_bytes));
-            while let Some(bytes) = bytes.try_next().await? {
-                writer.write(&bytes).await?;
-            }
-            if writer.checksum() != part.checksum {
-                return Err(Failure::Gateway("a file was read back with another checksum".into()));
-            }
-            drafts.push(writer.finish()?);
-            start += size_bytes;
-        }
-        Ok(drafts)
-    }
-
-    /// The last window of an entry, unless that is so near that the catalogue could forget the entry
-    /// during a save, and then take the new copy for a new write.
-    async fn lasting_end(&self, claim: &Claim) -> Result<Option<Window>, Failure> {
-        let sectors = self.retention.expiry.ends_of_claim(claim).await?;
-        let now = self.retention.network.time().await?.window;
-        Ok(sectors.and_then(|it| it.into_values().min()).filter(|ends| *ends > now.after(1)))
     }
 
     async fn is_newest(&self, version: Serial, claim: &Claim) -> Result<bool, CatalogueError> {
