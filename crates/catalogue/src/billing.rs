@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::charges::{self, AllCharges};
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, burials, gaps, serials, versions};
+use super::{Catalogue, CatalogueError, Result, buckets, burials, gaps, serials, versions};
 
 /// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,21 @@ pub struct Statement {
 pub struct Extension {
     pub until: Window,
     pub sectors: BTreeSet<SectorId>,
+}
+
+/// A copy of a [`Statement`], which is a file of the gateway's own.
+pub struct SavedStatement {
+    pub version: Serial,
+    /// When it was saved.
+    pub window: Window,
+    /// Whether it may be later than any that the catalogue has made or taken in.
+    pub may_be_news: bool,
+}
+
+impl Statement {
+    pub fn has_charges(&self) -> bool {
+        self.tenants.values().any(|usage| usage.spent > Credits::ZERO)
+    }
 }
 
 impl Catalogue {
@@ -127,6 +142,21 @@ impl Catalogue {
             charges: charges::gather(older.into_iter().chain(newer)),
             ..statement
         }))
+    }
+
+    /// The last statement that is known to be saved on the network.
+    pub async fn saved_statement(&self) -> Result<Option<SavedStatement>> {
+        let read = |db: Db| {
+            let sql = "SELECT key, -age FROM objects WHERE bucket = ?1 ORDER BY key DESC LIMIT 1";
+            let bucket = buckets::id(db, &Name::of_usage(Window(0)).bucket)?;
+            let found =
+                first(db, sql, (bucket,), |row| Ok((row.get::<Vec<u8>>(0)?, Serial(row.get(1)?))))?;
+            let Some((key, version)) = found else { return Ok(None) };
+            let window =
+                Window(String::from_utf8_lossy(&key).parse().map_err(CatalogueError::new)?);
+            Ok(Some(SavedStatement { version, window, may_be_news: is_behind(db, version)? }))
+        };
+        self.db.read(read).await
     }
 
     /// Whether the statement is from a later catalogue than this one.

@@ -69,7 +69,7 @@ use prometheus_client::registry::Registry;
 use protocol::Credits;
 
 pub use self::billing::Usage;
-pub use self::billing::{Extension, Statement};
+pub use self::billing::{Extension, SavedStatement, Statement};
 pub use self::bookmark::{Bookmark, Progress};
 pub use self::burials::{NeededEntry, Tombstone};
 use self::database::Database;

@@ -78,7 +78,9 @@ fn look_at_page(db: Db, after: Serial) -> Result<Reviewed> {
     let named = |(id, claim): (Serial, Option<Claim>)| {
         Some((id, (Name::of(&claim.as_ref()?.entry.label), claim?)))
     };
-    let claims = BTreeMap::from_iter(claims.into_iter().filter_map(named));
+    let mut claims = BTreeMap::from_iter(claims.into_iter().filter_map(named));
+    // The gateway's own files are not renewed.
+    claims.retain(|_, (name, _)| !name.bucket.tenant.is_empty());
     let rows = claims
         .iter()
         .map(|(id, (it, _))| (id.0, &it.bucket.tenant, &it.bucket.name, it.key.as_bytes()));

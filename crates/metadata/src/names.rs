@@ -49,6 +49,11 @@ impl Name {
         Bucket { tenant: bucket.tenant.clone(), name: String::new() }.key(&bucket.name)
     }
 
+    /// The name under which a gateway saves its tenants' usage in this window. No tenant has it.
+    pub fn of_usage(window: protocol::Window) -> Self {
+        Bucket { tenant: String::new(), name: "usage".into() }.key(format!("{:010}", window.0))
+    }
+
     /// The name under which a part is saved. It is in the same bucket, and has a slash, which no
     /// bucket's name has.
     pub fn of_part(tenant: &str, part: &PartId) -> Self {

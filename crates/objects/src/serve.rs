@@ -114,6 +114,7 @@ async fn catch_up(
             return Err("the ledger is no longer halted");
         }
     };
+    store.accounts.take_in_saved_usage().await;
     // Only a write can make a predecessor's answers stale.
     while !insist(|| store.handles.catalogue.has_outwaited(lease)).await {
         open();
@@ -186,6 +187,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     // One that did not wait for the lead would do nothing, and then sleep for a whole window.
     let window = store.handles.profile.window();
     repeat!(jobs, "usage", window, store.accounts => save_usage, store.leadership);
+    repeat!(jobs, "usage_copy", window, store.retention => refresh_usage, store.leadership);
     repeat!(jobs, "terms", window, store.retention => sweep_terms, store.leadership);
     repeat!(jobs, "renewals", window, store.retention => renew_files, store.leadership);
     repeat!(jobs, "paid_files", window, store.retention => keep_paid_files, store.leadership);

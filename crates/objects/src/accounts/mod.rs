@@ -8,6 +8,7 @@ use std::sync::Arc;
 use archive::Draft;
 use catalogue::{Catalogue, Usage};
 use client::Network;
+use futures::TryStreamExt;
 use metadata::charges::Period;
 use metadata::names::{Bucket, Name};
 use metadata::schedule::Schedule;
@@ -197,6 +198,7 @@ impl Accounts {
         if !self.leadership.is_leader() {
             return Ok(());
         }
+        self.take_in_saved_usage().await;
         let (editing, now) = (self.statements.lock().await, self.leadership.window());
         let (last, next_end) =
             (self.statements.read().await?, now.after(self.profile.term_windows));
@@ -211,6 +213,27 @@ impl Accounts {
             self.catalogue.mark_served_in(now).await?;
         }
         Ok(())
+    }
+
+    /// Makes up for a usage file that is missing or old, from the copy that a rebuild has found. One
+    /// that cannot be read must not keep the gateway from serving.
+    pub(crate) async fn take_in_saved_usage(&self) {
+        let take_in = async {
+            if let Some(saved) = self.catalogue.saved_statement().await?
+                && saved.may_be_news
+                && let Some(claim) = self.catalogue.claim(saved.version).await?
+            {
+                let json = self.reads.reader().read(&claim, 0..claim.entry.size_bytes());
+                let json = json.map_ok(Vec::from).try_concat().await?;
+                let statement = serde_json::from_slice(&json);
+                let statement = statement.map_err(|error| Failure::Gateway(error.to_string()))?;
+                self.catalogue.restore_usage(statement).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        if let Err(error) = Box::pin(take_in).await {
+            tracing::error!(%error, "cannot read the saved usage, so old charges may be missing");
+        }
     }
 
     /// Whether a tenant could pay for a file of this size now.

@@ -13,6 +13,7 @@ mod rescue;
 mod sealing;
 mod sectors;
 mod sweep;
+mod usage;
 
 use std::sync::{Arc, Mutex, OnceLock};
 

@@ -181,3 +181,27 @@ async fn the_forecast_for_very_many_locks_is_no_older_than_a_window_although_nob
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_rebuild_without_the_usage_file_keeps_the_charge_for_a_file_that_has_ended() {
+    let (standin, folder) = start(3).await;
+    let (home, elsewhere) = (folder.path().join("gateway"), folder.path().join("elsewhere"));
+    super::doubts::copy_files(folder.path(), &elsewhere);
+    let (sector, spent) = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        save(store, "file", 1 << 20, Lock::default()).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        write(store, "file", Kind::Deletion, None).await;
+        (sector, quote(store).await.spent)
+    })
+    .await;
+    super::renewals::make_due(&standin);
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    run(&standin, &home, async |_| {
+        until("a copy", async || site.count("objects") == Some(1)).await
+    })
+    .await;
+    standin.change(|world| _ = world.forgotten.insert(sector));
+    let rebuilt = async |store: &Store| quote(store).await.spent;
+    assert_eq!(run(&standin, &elsewhere.join("gateway"), rebuilt).await, spent);
+}

@@ -221,7 +221,7 @@ async fn a_catalogue_that_is_known_to_be_intact_doubts_nothing_for_a_lost_sector
 }
 
 /// Copies the files of one folder into another, in place of those that it had.
-fn copy_files(from: &Path, to: &Path) {
+pub(super) fn copy_files(from: &Path, to: &Path) {
     let files = |folder: &Path| {
         let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
         Vec::from_iter(paths.filter(|path| path.is_file()))
