@@ -19,7 +19,8 @@ const PAGE: &str = "
           ORDER BY paid, version LIMIT ?4) AS due
     CROSS JOIN locks AS l WHERE file = version ORDER BY due.paid, version";
 
-/// The price of renewing a tenant's locked versions, by the window until which their locks pay.
+/// The price of renewing a tenant's locked versions, by the paid time of an ordinary file whose
+/// renewal would take it from the balance at the same moment.
 #[derive(Debug, Default)]
 pub struct LaterDues {
     /// How many versions were read.
@@ -46,8 +47,10 @@ impl Catalogue {
                 (after, later.versions) = (Some(last.due), later.versions + page.len());
                 for it in page.into_iter().filter(|it| it.is_held || it.is_listed) {
                     let sums = if it.is_held { &mut later.held } else { &mut *listed };
-                    let paid =
-                        schedule.paid_after(it.due.paid, it.set_aside / it.due.price.0.max(1));
+                    // A hold that spends its last renewal sets the next aside at once.
+                    let renewals = it.set_aside / it.due.price.0.max(1);
+                    let paid = schedule
+                        .paid_after(it.due.paid, renewals.saturating_sub(it.is_held.into()));
                     *sums.entry(paid).or_default() += it.due.price;
                 }
             }

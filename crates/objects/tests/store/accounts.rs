@@ -57,6 +57,36 @@ async fn a_forecast_is_the_same_whether_or_not_a_file_is_held() {
 }
 
 #[tokio::test]
+async fn the_renewal_of_a_hold_does_not_bring_the_forecast_forward() {
+    let (standin, folder) = start(3).await;
+    let (home, profile) = (folder.path().join("gateway"), &standin.genesis.profile);
+    let price = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        save(store, "large", 1 << 30, held()).await
+    })
+    .await;
+    let last_window = async |store: &Store| {
+        let until_ms = quote(store).await.outlook.limit.unwrap().lasts_until.0.cast_signed();
+        let ahead = (until_ms - metadata::now_ms()) / profile.window().as_millis() as i64;
+        i64::from(standin.world.borrow().window.0) + ahead
+    };
+    standin.change(|world| world.window = Window(profile.term_windows / 8));
+    let (promised, spent) = run(&standin, &home, async |store| {
+        store.leadership.confirm_lease().await.unwrap();
+        save(store, "small", 1 << 20, Lock::default()).await;
+        leave_only(Credits(price.0 / 2), store, folder.path()).await;
+        (last_window(store).await, quote(store).await.spent)
+    })
+    .await;
+    super::renewals::make_due(&standin);
+    run(&standin, &home, async |store| {
+        until("a charge", async || quote(store).await.spent > spent).await;
+        assert!(last_window(store).await >= promised);
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn credit_that_a_lock_has_set_aside_keeps_no_other_file() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
