@@ -39,7 +39,7 @@ async fn set_lock(store: &Store, key: &str, lock: Lock) -> Result<(), Failure> {
 }
 
 #[tokio::test]
-async fn a_forecast_is_the_same_whether_or_not_a_file_is_held() {
+async fn a_hold_brings_the_forecast_forward_by_one_renewal() {
     let (standin, folder) = start(3).await;
     run(&standin, &folder.path().join("gateway"), async |store| {
         write(store, "", Kind::Bucket, None).await;
@@ -50,7 +50,8 @@ async fn a_forecast_is_the_same_whether_or_not_a_file_is_held() {
         set_lock(store, "large", held()).await.unwrap();
         let after = quote(store).await.outlook;
         let [unheld, held] = [before, after].map(|it| it.limit.unwrap().lasts_until.0);
-        assert!(u128::from(unheld.abs_diff(held)) < standin.genesis.profile.window().as_millis());
+        let error_ms = unheld.abs_diff(held + 1000 * after.renewal_s);
+        assert!(u128::from(error_ms) < standin.genesis.profile.window().as_millis());
         assert_eq!(after.renewal_price, before.renewal_price);
     })
     .await;
