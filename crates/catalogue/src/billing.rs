@@ -57,6 +57,9 @@ pub struct Statement {
     #[serde(default)]
     pub doubted_below: Serial,
     /// See [`Catalogue::doubt_files_below`].
+    #[serde(default)]
+    pub files_doubted_below: Serial,
+    /// That serial when each of these sectors was given up.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub given_up: BTreeMap<SectorId, Serial>,
     #[serde(default)]
@@ -101,11 +104,11 @@ impl Catalogue {
         mut last: Statement,
         next_end: Window,
     ) -> Result<Option<Statement>> {
-        let doubted_below = self.doubted_below.get().max(last.doubted_below);
         // Years of charges are read here, so that writes wait only for those that changed of late.
         let read = |db: Db| Ok((billed_through(db)?, charges::read_changed(db, 0)?));
         let (since, older) = self.db.read(read).await?;
         last.charges.clear();
+        let with_doubts = self.with_doubts(last.clone()).await?;
         let write = move |db: Db| {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
             let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
@@ -119,8 +122,7 @@ impl Catalogue {
                 tenants,
                 tombstones_last_until,
                 changes_last_until,
-                doubted_below,
-                ..last.clone()
+                ..with_doubts.clone()
             };
             if statement == last || gaps::any(db)? {
                 return Ok(None);

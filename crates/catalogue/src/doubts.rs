@@ -25,7 +25,9 @@ use metadata::settings::Settings;
 use protocol::Window;
 
 use super::sql::{Db, Row, all, all_rows, exists, first, run};
-use super::{Catalogue, Result, SettingsEntry, Version, classes, dues, locks, schema, serials};
+use super::{
+    Catalogue, Result, SettingsEntry, Statement, Version, classes, dues, locks, schema, serials,
+};
 
 /// Saves a query for each request. Each heartbeat refreshes it.
 #[derive(Clone, Default)]
@@ -59,6 +61,16 @@ impl Catalogue {
             cache.refresh(db)
         };
         self.db.write(write).await
+    }
+
+    /// Adds the catalogue's doubts to a statement, whose file may be new or old. Its dates say
+    /// nothing of what had ended before, so they must not move on without these.
+    pub async fn with_doubts(&self, mut statement: Statement) -> Result<Statement> {
+        let (before, below) = (self.db.read(before).await?, &self.doubted_below);
+        statement.doubted_before = statement.doubted_before.max(before);
+        statement.doubted_below = statement.doubted_below.max(below.get());
+        statement.files_doubted_below = statement.files_doubted_below.max(below.of_files());
+        Ok(statement)
     }
 
     /// Whether a sector that was given up may have hidden this file.
@@ -154,6 +166,10 @@ impl DoubtedBelow {
 pub(crate) fn below(db: Db) -> Result<Serial> {
     let serial = first(db, "SELECT doubted_below FROM head", (), |row| row.get(0))?;
     Ok(Serial(serial.unwrap_or_default()))
+}
+
+pub(crate) fn before(db: Db) -> Result<Window> {
+    Ok(first(db, "SELECT doubted_before FROM head", (), |row| row.get(0))?.unwrap_or_default())
 }
 
 /// Takes in that these versions were listed when they were paid for until these windows. Those that a

@@ -108,11 +108,17 @@ impl Catalogue {
         self.db.write(write).await
     }
 
-    /// Doubts each file that is paid for only until before this window. That happens as soon as there
-    /// is no gap, which could hold a renewal of it.
+    /// Doubts each file that is paid for only until before this window, or any later one that the
+    /// catalogue was given. That happens as soon as there is no gap, which could hold a renewal of it.
     pub async fn doubt_files_paid_before(&self, window: Window) -> Result<()> {
-        self.doubted_before.store(window.0, Ordering::Relaxed);
-        self.db.write(move |db| doubt_if_complete(db, window)).await
+        self.doubted_before.fetch_max(window.0, Ordering::Relaxed);
+        let write = move |db: Db| {
+            run(db, "UPDATE head SET doubted_before = ?1 WHERE doubted_before < ?1", (window.0,))?;
+            let window = doubts::before(db)?;
+            doubt_if_complete(db, window).map(|()| window)
+        };
+        self.doubted_before.fetch_max(self.db.write(write).await?.0, Ordering::Relaxed);
+        Ok(())
     }
 
     /// It is 0 until this gateway has been told.

@@ -30,7 +30,9 @@ CREATE TABLE head (
     -- See review.rs.
     reviewed_through INTEGER NOT NULL DEFAULT 0,
     -- The last window in which a gateway that held the lease is known to have served from it.
-    served_in INTEGER NOT NULL DEFAULT 0
+    served_in INTEGER NOT NULL DEFAULT 0,
+    -- Files that are paid for only until before this window are in doubt: see doubts.rs.
+    doubted_before INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 

@@ -27,6 +27,7 @@ impl Recovery {
                     None => self.catalogue.serial_above_earlier_writes().await?,
                 };
                 next.given_up.insert(gap.sector, horizon);
+                next.files_doubted_below = next.files_doubted_below.max(horizon);
                 next.doubted_below = next.doubted_below.max(horizon);
             }
             if next != last {
@@ -39,9 +40,7 @@ impl Recovery {
     }
 
     pub(super) async fn doubt_by_serials(&self, statement: &Statement) -> Result<(), CatchUpError> {
-        if let Some(&serial) = statement.given_up.values().max() {
-            self.catalogue.doubt_files_below(serial).await?;
-        }
+        self.catalogue.doubt_files_below(statement.files_doubted_below).await?;
         Ok(self.catalogue.doubt_entries_below(statement.doubted_below).await?)
     }
 

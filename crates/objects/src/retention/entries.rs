@@ -170,7 +170,7 @@ impl Retention {
         }
         let _editing = self.statements.lock().await;
         let last = self.statements.read().await?;
-        let mut next = last.clone();
+        let mut next = self.catalogue.with_doubts(last.clone()).await?;
         // A list of the sectors that exist says nothing of those that ended before it was made.
         if is_unread {
             let doubted = self.recovery.add_doubts(&mut next).await;

@@ -42,7 +42,8 @@ impl Retention {
     /// older versions may still be recorded, and another job keeps every sector.
     pub(crate) async fn review_files(&self) -> Result<(), Failure> {
         let (mut after, mut outcome) = (self.catalogue.reviewed_through().await?, Ok(()));
-        let doubted_before = self.statements.read().await?.doubted_before;
+        let doubted_before =
+            self.catalogue.with_doubts(self.statements.read().await?).await?.doubted_before;
         while self.leadership.is_leader()
             && self.catalogue.incomplete().is_none()
             && let Some(page) = self.catalogue.review(after, doubted_before).await?

@@ -325,3 +325,25 @@ async fn a_backup_that_has_only_some_of_that_sector_does() {
     let without = Options { lost_sectors: vec![Box::pin(lost).await], ..options_in(&backup) };
     run_with(&standin, without, assert_is_doubted).await;
 }
+
+#[tokio::test]
+async fn a_new_usage_file_has_the_doubts_of_its_catalogue() {
+    for has_ended in [true, false] {
+        let (standin, folder) = start(3).await;
+        let [home, tenants] = ["second", "kept"].map(|name| folder.path().join(name));
+        copy_files(folder.path(), &tenants);
+        let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+        if has_ended {
+            end_only(&standin, sector);
+        }
+        let without = Options { lost_sectors: vec![sector], ..options_in(&home) };
+        run_with(&standin, without, assert_is_doubted).await;
+        standin.change(|world| _ = world.forgotten.insert(sector));
+
+        copy_files(&tenants, folder.path());
+        let usage =
+            folder.path().join(format!("usage-{}.json", SecretKey::from_seed([7; 32]).public()));
+        run(&standin, &home, async |_| until("a usage file", async || usage.exists()).await).await;
+        run(&standin, &folder.path().join("third"), assert_is_doubted).await;
+    }
+}
