@@ -10,6 +10,8 @@ mod duplicates;
 mod renewals;
 #[path = "store/seals.rs"]
 mod seals;
+#[path = "store/unread.rs"]
+mod unread;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -9,7 +9,12 @@ use super::renewals::{claim_of, until};
 use super::*;
 
 /// Saves a file, and then this entry in a sector that cannot be read. Gives that sector.
-async fn save_and_hide(standin: &StandIn, folder: &Path, key: &str, kind: Kind) -> SectorId {
+pub(super) async fn save_and_hide(
+    standin: &StandIn,
+    folder: &Path,
+    key: &str,
+    kind: Kind,
+) -> SectorId {
     let home = folder.join("first");
     run(standin, &home, async |store| {
         write(store, "", Kind::Bucket, None).await;
@@ -41,7 +46,7 @@ async fn until_it_waits(home: &Path) {
 }
 
 /// Leaves a catalogue that has gone into service without a sector.
-async fn accept_the_gap(standin: &StandIn, home: &Path) {
+pub(super) async fn accept_the_gap(standin: &StandIn, home: &Path) {
     let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(home) };
     run_with(standin, hasty, async |store| assert!(store.reads.incomplete().is_some())).await;
 }

@@ -1,0 +1,90 @@
+//! Open bugs of a catalogue that has not read a sector. See `journal/bug-what-an-unread-sector-costs.md`.
+
+use objects::Query;
+
+use super::doubts::{accept_the_gap, save_and_hide};
+use super::renewals::claim_of;
+use super::*;
+
+#[tokio::test]
+#[should_panic(expected = "a deleted bucket took a file")]
+async fn a_bucket_whose_deletion_is_unread_takes_no_file() {
+    let (standin, folder) = start(3).await;
+    save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Deletion, None).await;
+        let sector = claim_of(store, "").await.record.place.sector;
+        standin.change(|world| _ = world.lost.insert(sector));
+    })
+    .await;
+    let home = folder.path().join("second");
+    accept_the_gap(&standin, &home).await;
+    run(&standin, &home, async |store| {
+        let put = Write::bare(fixtures::bucket().key("new"), fixtures::file());
+        let is_refused = store.writes.write(put, &Authority::default()).await.is_err();
+        assert!(is_refused, "a deleted bucket took a file");
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a sound file is unavailable")]
+async fn a_file_is_read_by_name_although_a_sector_of_other_names_is_unread() {
+    let (standin, folder) = start(3).await;
+    save_and_hide(&standin, folder.path(), "other", fixtures::file()).await;
+    let home = folder.path().join("second");
+    accept_the_gap(&standin, &home).await;
+    run(&standin, &home, async |store| {
+        let found = store.reads.version(&fixtures::bucket().key("file"), None).await;
+        assert!(!matches!(found, Err(Failure::Incomplete)), "a sound file is unavailable");
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a listing lacks a saved file")]
+async fn a_listing_is_whole_or_refused_although_stale_answers_are_allowed() {
+    let (standin, folder) = start(3).await;
+    save_and_hide(&standin, folder.path(), "other", fixtures::file()).await;
+    let hasty =
+        Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.path().join("second")) };
+    run_with(&standin, hasty, async |store| {
+        if let Ok(page) = store.reads.list_objects(Query::all(fixtures::bucket())).await {
+            assert_eq!(page.items.len(), 2, "a listing lacks a saved file");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "one unanswered copy makes the catalogue incomplete")]
+async fn a_copy_that_was_in_flight_at_a_crash_puts_only_its_own_key_in_doubt() {
+    let (standin, folder) = start(3).await;
+    let (home, node) = (folder.path().join("gateway"), standin.world.borrow().nodes[0].clone());
+    let source = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "source", fixtures::file(), Some(b"some bytes")).await;
+        store.reads.receipt(claim_of(store, "source").await).await.unwrap()
+    })
+    .await;
+    let sector = source.claim.record.place.sector;
+    run(&standin, &home, async |store| {
+        let before = standin.world.borrow().batches().count();
+        standin.direct(&node, Conduct::Evasive);
+        let (content, name) = (Content::Copy(Box::new(source)), fixtures::bucket().key("copy"));
+        let copy = Write { content, ..Write::bare(name, fixtures::file()) };
+        let _pending = store.writes.write(copy, &Authority::default()).await.unwrap();
+        standin.until(|world| world.batches().count() > before).await;
+    })
+    .await;
+    standin.change(|world| {
+        world.sectors.values_mut().for_each(|it| it.open = false);
+        world.lost.insert(sector);
+    });
+    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
+    run_with(&standin, hasty, async |store| {
+        let is_complete = store.reads.incomplete().is_none();
+        assert!(is_complete, "one unanswered copy makes the catalogue incomplete");
+    })
+    .await;
+}
