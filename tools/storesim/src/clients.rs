@@ -87,7 +87,7 @@ pub(crate) async fn bill(store: Arc<Store>, history: Shared) {
 }
 
 /// `None` if the gateway stopped, and could not say.
-async fn send(store: &Store, write: Write) -> Result<Option<Serial>, Failure> {
+pub(crate) async fn send(store: &Store, write: Write) -> Result<Option<Serial>, Failure> {
     let work = async {
         let pending = store.writes.write(write, &Authority::default()).await?;
         let version = pending.version;
@@ -108,6 +108,6 @@ async fn look_up(store: &Store, key: usize) -> Result<Option<WriteId>, Failure> 
     Ok(Some(String::from_utf8_lossy(&bytes).parse().expect("a read gave bytes that nobody wrote")))
 }
 
-fn name(key: usize) -> Name {
+pub(crate) fn name(key: usize) -> Name {
     fixtures::bucket().key(key.to_string())
 }

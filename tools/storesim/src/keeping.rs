@@ -122,7 +122,7 @@ fn lose_a_sector(run: &mut Run) -> Result<(), String> {
 }
 
 impl Pace {
-    fn quiet(write_ms: Option<Millis>) -> Self {
+    pub(crate) fn quiet(write_ms: Option<Millis>) -> Self {
         Self { write_ms, read_ms: 20_000, fault_ms: u32::MAX.into() }
     }
 }

@@ -12,6 +12,7 @@ mod keeping;
 mod links;
 mod network;
 mod outage;
+mod racing;
 mod run;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,9 @@ struct Options {
     /// Tell stories of short credit, locks, duplicates, lost sectors and very long outages.
     #[arg(long, conflicts_with_all = ["terms", "outage", "lanes"])]
     keeping: bool,
+    /// Race conditional writes, copies and changes of tags at two gateways.
+    #[arg(long, conflicts_with_all = ["terms", "outage", "lanes", "keeping"])]
+    racing: bool,
     /// Run only this seed, in this process, and print its digest and what it reached.
     #[arg(long)]
     seed: Option<u64>,
@@ -79,6 +83,7 @@ fn run_one(seed: u64, options: &Options) -> bool {
     let outcome = match options.outage {
         true => run::run_outage(seed, options.trace),
         false if options.keeping => keeping::run(seed, options.trace),
+        false if options.racing => racing::run(options.trace),
         false => run::run(seed, options.terms, options.lanes, options.trace),
     };
     outcome.inspect(|report| println!("{report}")).inspect_err(|why| eprintln!("{why}")).is_ok()
@@ -93,6 +98,7 @@ fn run_many(options: &Options) -> bool {
         command.args(options.outage.then_some("--outage"));
         command.args(options.lanes.then_some("--lanes"));
         command.args(options.keeping.then_some("--keeping"));
+        command.args(options.racing.then_some("--racing"));
         (seed, command.output().expect("it can start itself"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();

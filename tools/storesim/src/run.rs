@@ -23,7 +23,7 @@ const STORM_MS: Millis = 60_000;
 const WINDOW_SLOTS: u32 = 10;
 /// A quarter of it is longer than any one fault keeps both gateways from their jobs.
 const SHORT_TERM_WINDOWS: u32 = 32;
-const LONG_TERM_WINDOWS: u32 = 10_000;
+pub(crate) const LONG_TERM_WINDOWS: u32 = 10_000;
 const LONGEST_FAULT_MS: Millis = 12_000;
 /// With no fault, what takes longer than this never happens.
 const PATIENCE_MS: Millis = 180_000;

@@ -51,6 +51,14 @@ fn files_are_kept_and_none_returns_through_short_credit_holds_duplicates_and_los
 }
 
 #[test]
+fn each_racing_write_has_the_effect_that_it_would_have_alone() {
+    let reached = run(&["--racing", "--runs=4"]);
+    for what in ["swaps", "copies onto themselves", "changes of tags", "races lost"] {
+        assert!(reached.contains(what), "no {what} in:\n{reached}");
+    }
+}
+
+#[test]
 fn a_site_starts_again_with_a_verifier_down_and_leaves_no_copy_of_itself_stale() {
     run(&["--outage", "--runs=12"]);
 }
