@@ -10,7 +10,8 @@ use catalogue::{Catalogue, RunId};
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
-use protocol::calls::release::ReleaseOf;
+use protocol::RULES_VERSION;
+use protocol::calls::release::RulesInForce;
 use s3::{AccessLog, Endpoints, Server, tls};
 use tenants::Roster;
 use tokio::net::TcpListener;
@@ -142,9 +143,7 @@ async fn serve(
                 tracing::info!(
                     "the catalogue is an earlier release's, and is migrated once the ledger has been"
                 );
-                // Release 0.1 does not know this question, and there is no way back once it is answered.
-                let question = ReleaseOf(network.key().public());
-                insist(|| network.ask(&question, ASK_TIMEOUT)).await;
+                insist(|| check_rules(&network)).await;
                 catalogue.migrate(insist(|| network.time()).await.tick).await?;
             }
             catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
@@ -189,6 +188,14 @@ async fn serve(
         _ = timeout(RENOUNCE_PATIENCE, store.leadership.leave_no_leeway()).await;
     }
     Ok(why)
+}
+
+/// Fails while the ledger can still go back to an earlier release, which does not know this question.
+async fn check_rules(network: &Network) -> Result<(), String> {
+    match network.ask(&RulesInForce, ASK_TIMEOUT).await.map_err(|error| error.to_string())? {
+        RULES_VERSION.. => Ok(()),
+        rules => Err(format!("the ledger is still under version {rules} of the rules")),
+    }
 }
 
 /// Serves the catalogue as it is. The gateway takes no lease and joins no other gateways, so it
