@@ -34,10 +34,12 @@ struct Assembled {
 }
 
 impl Expiry {
-    /// The last window of each sector that may have another copy of any of a version's batches.
+    /// The last window of each sector that may have another copy of any of a version's batches,
+    /// which is at least so sound.
     pub(crate) async fn ends_of_other_places(
         &self,
         version: Serial,
+        least: Soundness,
         known: &Ends,
     ) -> Result<BTreeMap<SectorId, Window>, Failure> {
         let mut ends = BTreeMap::new();
@@ -45,6 +47,7 @@ impl Expiry {
             if let Some(sector) = self.locate(lane.sector, known).await?
                 && sector.owner == self.network.key().public()
                 && lane.segment < sector.segments
+                && Soundness::of(&sector, lane.segment) >= least
             {
                 ends.insert(sector.id, sector.ends);
             }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use archive::Soundness;
 use catalogue::{Due, Term};
 use futures::{StreamExt, TryStreamExt, stream};
 use metadata::names::Serial;
@@ -51,10 +52,12 @@ impl Retention {
         let known = &Ends::default();
         let survey = |(mut file, until): Goal| async move {
             let sectors = async {
+                // A lost place is worth keeping only for a file that has no other.
+                let mut least = Soundness::Failing;
                 if self.expiry.is_lost(file.version, known).await? {
-                    file.price = Credits::ZERO;
+                    (file.price, least) = (Credits::ZERO, Soundness::Lost);
                 }
-                self.sectors_to_keep(file.version, now, known).await
+                self.sectors_to_keep(file.version, least, now, known).await
             };
             let sectors = Box::pin(sectors).await;
             ((file, until), sectors)
@@ -100,6 +103,7 @@ impl Retention {
     async fn sectors_to_keep(
         &self,
         version: Serial,
+        least: Soundness,
         now: Window,
         known: &Ends,
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
@@ -115,7 +119,7 @@ impl Retention {
             own = self.expiry.sector_ends(version, known).await?;
         }
         let Some(mut sectors) = own else { return Ok(None) };
-        let others = self.expiry.ends_of_other_places(version, known).await?;
+        let others = self.expiry.ends_of_other_places(version, least, known).await?;
         sectors.extend(others.into_iter().filter(|(_, ends)| *ends >= now));
         Ok(Some(sectors))
     }

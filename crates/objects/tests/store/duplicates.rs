@@ -142,3 +142,20 @@ async fn a_restart_after_a_copy_does_not_search_for_its_source() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lost_sector_is_not_renewed_for_a_file_that_has_a_sound_place() {
+    let (standin, folder) = start(6).await;
+    let home = folder.path().join("gateway");
+    let first = save(&standin, &home).await.1;
+    let second = duplicate(&standin, first);
+    let spent = run(&standin, &home, async |store| contents(store, &[]).await.1).await;
+    standin.change(|world| _ = world.lost.insert(first));
+    let first_end = make_due(&standin);
+    run(&standin, &home, async |store| {
+        until("a charge", async || contents(store, &[]).await.1 > spent).await;
+    })
+    .await;
+    let is_renewed = |id| standin.world.borrow().sectors[&id].ends > first_end;
+    assert_eq!([first, second].map(is_renewed), [false, true]);
+}
