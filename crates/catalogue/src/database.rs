@@ -65,6 +65,11 @@ impl Site {
         })
     }
 
+    fn lasting_reader(&self) -> Result<Box<dyn Connection>> {
+        let reader = self.reader()?;
+        reader.check_is_same_copy().map(|()| reader)
+    }
+
     /// A connection to a catalogue that is whole, and that this release can use. It makes an empty one.
     pub(crate) fn writer(&self) -> Result<Box<dyn Connection>> {
         Ok(match self {
@@ -82,7 +87,10 @@ impl Database {
         let (to, with) = (site.clone(), shared.clone());
         let connect = move || -> Result<_> {
             let writer = Writer::open(&to, queue, with)?;
-            Ok((writer, (0..READERS).map(|_| Ok(Reader(to.reader()?, 0))).collect::<Result<_>>()?))
+            Ok((
+                writer,
+                (0..READERS).map(|_| Ok(Reader(to.lasting_reader()?, 0))).collect::<Result<_>>()?,
+            ))
         };
         let (writer, readers) = daemon::blocking(connect).await?;
         let broken = CancellationToken::new();
@@ -138,7 +146,9 @@ impl Database {
             let (idle, answer, is_lost);
             idle = self.idle_readers.clone();
             let read = move || {
-                let (answer, is_lost) = (query(&*reader.0), reader.0.is_broken());
+                let answer = query(&*reader.0);
+                let answer = reader.0.check_is_same_copy().and(answer);
+                let is_lost = reader.0.is_broken();
                 lock(&idle).extend((!is_lost).then_some(reader));
                 (answer, is_lost, query, turn)
             };
@@ -173,7 +183,7 @@ impl Database {
 
     async fn connect_reader(&self) -> Result<Reader> {
         let (site, shared) = (self.site.clone(), self.shared.clone());
-        let reader = daemon::blocking(move || site.reader()).await?;
+        let reader = daemon::blocking(move || site.lasting_reader()).await?;
         let vouch = move |db: Db| {
             let generation = shared.generation.load(Ordering::SeqCst);
             Ok((Landmark::of(db, shared.run.get().copied())?, generation))

@@ -1,6 +1,6 @@
 //! The catalogue in PostgreSQL, which gateways on any number of machines can share.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -9,7 +9,7 @@ use daemon::SideRuntime;
 use futures::future::{join, join_all};
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Statement};
+use tokio_postgres::{Client, SimpleQueryMessage, Statement};
 
 use super::link::Link;
 use super::sql::{Connection, Row, Value, exists, first, run};
@@ -37,6 +37,10 @@ const SETTINGS: &str = "
     SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off;
     SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
     SET max_parallel_workers_per_gather = 0";
+const BEGIN_WRITING: &str =
+    "BEGIN; SELECT pg_advisory_xact_lock(hashtext('lanternvault catalogue'))";
+/// This changes if a dump is restored, or a pooler leads to another server. Neither need end a session.
+const IDENTIFY_COPY: &str = "SELECT concat(extract(epoch FROM pg_postmaster_start_time()), pg_relation_filepath(tableoid)) FROM head";
 /// The schema is written for SQLite. What only PostgreSQL is to see is in `/*+ … */`.
 const SCHEMA_WORDS: [(&str, &str); 7] = [
     (" INTEGER", " BIGINT"),
@@ -56,6 +60,8 @@ pub(crate) struct Postgres {
     /// These go out with the next call. All writers wait for each round trip of one.
     unsent: RefCell<Vec<(Statement, Vec<Parameter>)>>,
     broken: Cell<bool>,
+    /// The copy of the catalogue that it first led to.
+    copy: OnceCell<Option<String>>,
     timeout: Cell<Duration>,
 }
 
@@ -73,8 +79,8 @@ impl Postgres {
             client.batch_execute(SETTINGS).await.map(|()| client)
         });
         let client = client.ok_or_else(silent)??;
-        let (statements, unsent, broken) = Default::default();
-        Ok(Self { client, runtime, statements, unsent, broken, timeout: TIMEOUT.into() })
+        let (statements, unsent, broken, copy) = Default::default();
+        Ok(Self { client, runtime, statements, unsent, broken, copy, timeout: TIMEOUT.into() })
     }
 
     /// Fails unless the catalogue is whole, and this release can use it. It makes an empty one.
@@ -91,7 +97,8 @@ impl Postgres {
             tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
         }
         db.warn_if_far()?;
-        counts::check(&db, |more| db.timeout.set(TIMEOUT + more)).map(|()| db)
+        counts::check(&db, |more| db.timeout.set(TIMEOUT + more))?;
+        db.check_is_same_copy().map(|()| db)
     }
 
     /// The quickest of a few round trips shows the distance, however busy either side is.
@@ -138,6 +145,12 @@ impl Postgres {
             return Err(marks::partly_restored());
         }
         marks::check(self)
+    }
+
+    fn break_unless_same(&self, found: Option<String>) -> Result<()> {
+        self.broken.set(*self.copy.get_or_init(|| found.clone()) != found);
+        let replaced = || CatalogueError::Unreachable("it was replaced under a connection".into());
+        (!self.broken.get()).then_some(()).ok_or_else(replaced)
     }
 
     fn has_table(&self, table: &str) -> Result<bool> {
@@ -211,7 +224,19 @@ impl Connection for Postgres {
     }
 
     fn begin_writing(&self) -> Result<()> {
-        self.batch("BEGIN; SELECT pg_advisory_xact_lock(hashtext('lanternvault catalogue'))")
+        if self.copy.get().is_none() {
+            return self.batch(BEGIN_WRITING);
+        }
+        let replies =
+            self.call(self.client.simple_query(&format!("{BEGIN_WRITING}; {IDENTIFY_COPY}")))?;
+        self.break_unless_same(replies.iter().rev().find_map(|reply| match reply {
+            SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+            _ => None,
+        }))
+    }
+
+    fn check_is_same_copy(&self) -> Result<()> {
+        self.break_unless_same(first(self, IDENTIFY_COPY, (), |row| row.get(0))?)
     }
 
     /// It is the number of rows in `migrations`, which is where earlier releases look for it.

@@ -37,6 +37,10 @@ pub(crate) trait Connection: Send {
     fn empty(&self, tables: &[&str]) -> Result<()>;
     /// Whether a catalogue with b1aef5fb's schema shows that an earlier build made it.
     fn predates_b1aef5fb(&self) -> Result<bool>;
+    /// Breaks the connection, and fails, if the catalogue has been replaced since the first call.
+    fn check_is_same_copy(&self) -> Result<()> {
+        Ok(())
+    }
     /// Whether it is of no more use. The database may come back as an older one, or empty.
     fn is_broken(&self) -> bool;
 }

@@ -64,6 +64,19 @@ async fn nor_is_one_that_has_all_of_ours_but_lacks_another_gateway_s() {
 }
 
 #[tokio::test]
+async fn nor_is_a_dump_that_is_restored_under_open_connections() {
+    for writes_first in [false, true] {
+        let server = Postgres::start();
+        let (catalogue, run) = join(&site_of(&server), "here").await;
+        let dump = server.dump_as_inserts();
+        catalogue.record(receipt(1, "key", file())).await.unwrap();
+        server.restore_from(&dump);
+        assert!(!writes_first || catalogue.begin(intent(run, "key", "a")).await.is_err());
+        assert_gives_up(&catalogue).await;
+    }
+}
+
+#[tokio::test]
 async fn nor_is_a_standby_that_has_been_promoted() {
     let server = Postgres::start();
     let (catalogue, _) = join(&site_of(&server), "here").await;
