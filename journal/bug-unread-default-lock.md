@@ -10,7 +10,7 @@
 
 **Tested by** `a_file_gets_the_default_lock_that_was_unread_when_it_was_saved`, in `objects`.
 
-**The cost.** Each such lock costs its tenant as much as an empty file. The file shows no lock until the job has run, which is every 15 slots.
+**The cost.** Each such lock costs its tenant as much as an empty file. The file shows no lock until the job has saved it, which it begins within a slot of the last gap's closing.
 
 A second tester saw that a repeated pass put back a governance retention which its lab had removed. It no longer does: `a_late_default_that_was_removed_is_not_put_back`.
 

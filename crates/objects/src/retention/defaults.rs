@@ -19,8 +19,8 @@ const LASTING_TERM_PARTS: u32 = 8;
 impl Retention {
     /// A file that cannot be locked, as when its tenant lacks the credit, is tried again in the next run.
     pub(crate) async fn apply_default_locks(self: &Arc<Self>) -> Result<(), Failure> {
-        if self.catalogue.incomplete().is_some() {
-            return Ok(());
+        while self.catalogue.incomplete().is_some() {
+            tokio::time::sleep(self.profile.slot()).await;
         }
         let Some(from) = self.catalogue.unlocked_from().await? else { return Ok(()) };
         let (mut after, mut outcome) = (from.just_before(), Ok(()));
