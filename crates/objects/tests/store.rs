@@ -78,10 +78,19 @@ async fn run_witnessed<T>(
     witness: Option<catalogue::Witness>,
     work: impl AsyncFnOnce(&Store) -> T,
 ) -> T {
-    let mut registry = Registry::default();
-    let mut jobs = Jobs::new(&mut registry);
+    run_measured(standin, options, witness, &mut Registry::default(), work).await
+}
+
+async fn run_measured<T>(
+    standin: &StandIn,
+    options: Options,
+    witness: Option<catalogue::Witness>,
+    registry: &mut Registry,
+    work: impl AsyncFnOnce(&Store) -> T,
+) -> T {
+    let mut jobs = Jobs::new(registry);
     let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
-    let archive = Archive::start(network.clone(), None, &mut registry, &mut jobs);
+    let archive = Archive::start(network.clone(), None, registry, &mut jobs);
     let catalogue =
         Catalogue::open(Site::Sqlite(options.shared_dir.join("catalogue.sqlite"))).await.unwrap();
     let post = options.data_dir.display().to_string();
@@ -89,7 +98,7 @@ async fn run_witnessed<T>(
     let run = catalogue.join(newcomer).await.unwrap().unwrap();
     let roster = Arc::new(Roster::open(options.tenants_file.clone()).unwrap());
     let layers = (network, archive.clone());
-    let store = Store::open(&options, layers, (catalogue, run), roster, &mut registry).unwrap();
+    let store = Store::open(&options, layers, (catalogue, run), roster, registry).unwrap();
 
     let opened = Notify::new();
     let working = async {

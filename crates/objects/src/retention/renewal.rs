@@ -169,12 +169,13 @@ impl Retention {
         loop {
             let files = self.catalogue.newly_due(bucket.clone(), due_by, after).await?;
             let Some(&last) = files.last() else { return outcome };
+            // They count whether or not the gateway can pay for their grace period.
+            let Bucket { tenant, name } = bucket;
+            self.renewals.lapsed.inc_by(files.len() as u64);
+            tracing::warn!(tenant, bucket = name, files = files.len(), %why, "files are due and not renewed");
             let goals = files.iter().map(|&file| (file, self.schedule.grace_until(file.paid)));
             let kept = self.keep_files(goals.collect()).await?;
             self.catalogue.mark_lapsed(kept.files.iter().map(|&(file, _)| file).collect()).await?;
-            let (Bucket { tenant, name }, files) = (bucket, kept.files.len());
-            self.renewals.lapsed.inc_by(files as u64);
-            tracing::warn!(tenant, bucket = name, files, %why, "files are due and not renewed");
             (after, outcome) = (Some(last), outcome.and(kept.outcome()));
         }
     }

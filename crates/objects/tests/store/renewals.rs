@@ -109,3 +109,24 @@ async fn a_lost_file_is_not_charged_for_whether_or_not_it_is_held() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn a_file_counts_as_not_renewed_although_its_grace_period_cannot_be_bought() {
+    let (standin, folder) = start(3).await;
+    let (home, mut registry) = (folder.path().join("gateway"), Registry::default());
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        refuse_renewal(&standin, &home, claim_of(store, "file").await.record.place.sector).await;
+    })
+    .await;
+    make_due(&standin);
+    // The pass ends by forgetting the renewals that have ended.
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    site.run_sql("INSERT INTO renewals VALUES (1, 0)").unwrap();
+    let pass = async |_: &Store| until("a pass", async || site.count("renewals") == Some(0)).await;
+    run_measured(&standin, options_in(&home), None, &mut registry, pass).await;
+    let mut metrics = String::new();
+    prometheus_client::encoding::text::encode(&mut metrics, &registry).unwrap();
+    assert!(metrics.contains("renewal_lapsed_files_total 1\n"));
+}
