@@ -278,6 +278,44 @@ async fn a_site_that_crashed_with_a_verifier_serves_reads_while_its_writes_wait_
 }
 
 #[tokio::test]
+async fn a_gateway_that_loses_its_catalogue_as_a_verifier_dies_outwaits_nobody() {
+    let (rig, bytes) = (Setup::default().start().await, random_bytes(1000));
+    let (gateway, verifier) = (&rig.gateways()[0], &rig.verifiers()[0]);
+    rig.save("key", &bytes).await;
+    wait_for_leeway(&rig, verifier, true).await;
+    gateway.freeze().await;
+    verifier.kill().await;
+    for _ in 0..2 {
+        rig.restart_gateway(Process::empty_data_dir).await;
+        save_without_outwaiting_a_leeway(&rig, 0).await;
+        assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+    }
+}
+
+async fn save_without_outwaiting_a_leeway(rig: &Rig, at: usize) {
+    let (gateway, s3) = (&rig.gateways()[at], rig.s3_at(at));
+    let saves = async || {
+        let is_saved = s3.put(BUCKET, "new", random_bytes(1000)).await.is_ok();
+        assert!(!gateway.log().contains(WAITING), "writes wait for a dead verifier");
+        is_saved
+    };
+    wait_for("a save", saves).await;
+}
+
+/// No protocol can pass this as well as the first test of a liar above, and that of reads in a halt.
+/// See `journal/bug-lost-catalogue-and-a-dead-verifier.md`.
+#[tokio::test]
+#[should_panic(expected = "writes wait for a dead verifier")]
+async fn another_machine_writes_at_once_although_a_verifier_died_with_the_first() {
+    let rig = apart(false).await;
+    wait_for_leeway(&rig, &rig.verifiers()[0], true).await;
+    rig.gateways()[0].kill().await;
+    rig.verifiers()[0].kill().await;
+    rig.gateways()[1].restart().await;
+    save_without_outwaiting_a_leeway(&rig, 1).await;
+}
+
+#[tokio::test]
 async fn a_rival_that_was_known_takes_over_while_a_verifier_still_confirms_the_old_lease() {
     let rig = apart(false).await;
     let verifiers = rig.verifiers();

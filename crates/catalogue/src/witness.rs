@@ -6,6 +6,9 @@
 //! catalogue that has all three has everything before them. A later run also notes the lease that it
 //! asks for, since it may stop before the ledger has answered. Leeway that was given up is noted too.
 //!
+//! The gateway's process also locks its witness. Whoever gets that lock next knows that the process
+//! has ended, even if the catalogue is lost, and so has nobody to outwait.
+//!
 //! A gateway that shares its catalogue has seen only its own writes: see [`super::vouching`].
 
 use std::fs::File;
@@ -29,10 +32,13 @@ const NEXT_LEASE_AT: u64 = 32;
 const UNHEEDED_AT: u64 = 40;
 const BEATS_AT: u64 = 48;
 const JOINED_AT: u64 = 56;
+/// Two leases under which only holders of the lock have answered, with all before them outwaited.
+const SOLE_LEASES_AT: [u64; 2] = [64, 72];
 
 pub struct Witness {
     file: File,
     is_shared: bool,
+    has_lock: bool,
 }
 
 impl Witness {
@@ -44,7 +50,7 @@ impl Witness {
         options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
         let file = options.open(Path::new(MEMORY).join(name)).ok()?;
         let is_ours = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
-        is_ours.then_some(Self { file, is_shared: false })
+        is_ours.then(|| Self { has_lock: file.try_lock().is_ok(), file, is_shared: false })
     }
 
     /// The same, for one of several gateways on a catalogue.
@@ -82,8 +88,27 @@ impl Witness {
             .then_some((run, LeaseId(lease))))
     }
 
-    pub(crate) fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self { file: self.file.try_clone()?, is_shared: self.is_shared })
+    /// The lock lasts until every clone has been dropped.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, ..*self })
+    }
+
+    /// Whether no gateway can still be answering under this lease or an earlier one.
+    pub fn saw_the_end_of(&self, lease: LeaseId) -> bool {
+        self.is_sole() && SOLE_LEASES_AT.iter().any(|&at| self.word(at) == Some(lease.0))
+    }
+
+    /// Notes a lease that is ours alone if we get it, and the ended one that it is to follow.
+    pub fn saw_sole_leases(&self, leases: [LeaseId; 2]) -> Result<()> {
+        if self.is_sole() {
+            let words = leases.map(|lease| lease.0.to_le_bytes());
+            self.file.write_all_at(words.as_flattened(), SOLE_LEASES_AT[0])?;
+        }
+        Ok(())
+    }
+
+    fn is_sole(&self) -> bool {
+        self.has_lock && !self.is_shared
     }
 
     /// The lease that a run has asked for since the last was level, if any has.
@@ -128,7 +153,7 @@ impl Catalogue {
             witness.file.write_all_at(&run.0.to_le_bytes(), RUN_AT)?;
             witness.file.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
         });
-        if begun.is_ok() {
+        if begun.is_ok() && witness.saw_sole_leases([lease; 2]).is_ok() {
             _ = self.witness.set(witness);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::Archive;
-use catalogue::{Catalogue, RunId};
+use catalogue::{Catalogue, RunId, Witness};
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
@@ -85,10 +85,15 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
         metrics: config.metrics_listen.map(|at| Port::bind(at, "`metrics_listen`")).transpose()?,
         s3: Port::bind(config.listen, "`listen`")?,
     };
+    let owner = format!("{} of {network}", key.public());
+    // Its lock must outlast every task of every run.
+    let witness = config.witness(&owner);
     loop {
         let runtime = Runtime::new().map_err(Error::Threads)?;
         let serving = async {
-            serve(config, &ports, Network::open(&config.network_file, &key)?, &stop.soon).await
+            let network = Network::open(&config.network_file, &key)?;
+            let witness = witness.as_ref().and_then(|it| it.try_clone().ok());
+            serve(config, &ports, network, &owner, witness, &stop.soon).await
         };
         let ending = runtime.block_on(stop.now.run_until_cancelled(serving));
         runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
@@ -104,10 +109,11 @@ async fn serve(
     config: &Config,
     ports: &Ports,
     network: Network,
+    owner: &str,
+    catalogue_witness: Option<Witness>,
     stop: &CancellationToken,
 ) -> Result<&'static str, Error> {
-    let owner = format!("{} of {}", network.key().public(), network.genesis().key);
-    let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
+    let newcomer = config.newcomer(owner).map_err(Error::Shared)?;
     let mut registry = daemon::registry();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
@@ -160,7 +166,7 @@ async fn serve(
     let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };
     let Some(joined) = stop.run_until_cancelled(joining).await else { return Ok(TOLD_TO_STOP) };
     let joined = joined??;
-    if !config.claims_shared_dir(&owner).map_err(Error::Shared)? {
+    if !config.claims_shared_dir(owner).map_err(Error::Shared)? {
         return Err(Error::FolderNotOurs);
     }
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
@@ -180,7 +186,7 @@ async fn serve(
         store.share_marks(&witness);
     }
     let why = tokio::select! {
-        why = store.serve(&mut jobs, config.witness(&owner), || server.open(store.clone())) => why,
+        why = store.serve(&mut jobs, catalogue_witness, || server.open(store.clone())) => why,
         () = wind_down(config, stop, &store, &server) => TOLD_TO_STOP,
     };
     // A gateway that is alone needs its leeway, if it starts again while the ledger is halted.

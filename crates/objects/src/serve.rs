@@ -106,7 +106,7 @@ async fn catch_up(
     let halt = halt.map(|witness| store.leadership.until_vouched_for_in_a_halt(witness, &known));
     let lease = tokio::select! {
         biased;
-        lease = recover(store, &known, witness.as_ref().filter(|_| is_intact)) => lease?,
+        lease = recover(store, &known, witness.as_ref(), is_intact) => lease?,
         Some(()) = OptionFuture::from(halt) => {
             tracing::info!("the ledger is halted, but the catalogue is as it was left, so reads are served");
             open();
@@ -136,13 +136,14 @@ async fn catch_up(
 async fn recover(
     store: &Store,
     known: &[Run],
-    intact: Option<&Witness>,
+    witness: Option<&Witness>,
+    is_intact: bool,
 ) -> Result<LeaseId, &'static str> {
     loop {
-        match store.recovery.try_to_recover(known, intact).await {
+        match store.recovery.try_to_recover(known, witness, is_intact).await {
             Ok(Some(lease)) => return Ok(lease),
             Ok(None) => {}
-            Err(CatchUpError::Leased) if intact.is_some() => return Err(DEPOSED),
+            Err(CatchUpError::Leased) if is_intact => return Err(DEPOSED),
             // The next attempt would take a new lease, and close the sectors that this one opened.
             Err(error) if store.leadership.has_opened_sectors() => {
                 tracing::warn!(%error, "cannot catch up yet");

@@ -304,6 +304,19 @@ async fn a_witness_speaks_only_for_a_catalogue_with_the_last_lease_run_and_versi
     assert_eq!(witnessed().await, None);
 }
 
+#[test]
+fn a_witness_shows_that_a_lease_has_ended_only_once_its_holder_has_let_go() {
+    let owner = rand::random::<u64>().to_string();
+    let has_ended = |lease| Witness::of(&owner).unwrap().saw_the_end_of(LeaseId(lease));
+    let first = Witness::of(&owner).unwrap();
+    first.saw_sole_leases([LeaseId(2), LeaseId(1)]).unwrap();
+    assert!(!has_ended(2));
+    let beside_it = Witness::of(&owner).unwrap();
+    beside_it.saw_sole_leases([LeaseId(3); 2]).unwrap();
+    drop(first);
+    assert_eq!([1, 2, 3].map(has_ended), [true, true, false]);
+}
+
 #[tokio::test]
 async fn a_catalogue_that_has_forgotten_a_renunciation_of_leeway_is_not_intact() {
     let (folder, owner) = (tempfile::tempdir().unwrap(), format!("{}", rand::random::<u64>()));

@@ -1,7 +1,7 @@
 //! One catalogue at a time for each key. Two would each miss the other's files.
 //!
 //! The ledger holds a lease for the key, which all the gateways on one catalogue keep up. It passes
-//! at once to a catalogue that knows it, and to any other only once it has lapsed. Whoever takes it
+//! at once to a catalogue or a witness that knows it, and otherwise once it has lapsed. Whoever takes it
 //! then closes the key's sectors. The ledger opens a lane only under the current lease, so a gateway
 //! can save nothing behind its successor's back, however long it was paused.
 
@@ -27,25 +27,34 @@ impl Leadership {
     /// back if an earlier one's gateways may still be answering.
     pub(crate) async fn take_lease(
         &self,
-        intact: Option<&Witness>,
+        witness: Option<&Witness>,
+        is_intact: bool,
     ) -> Result<Option<LeaseId>, CatchUpError> {
-        if let Some(witness) = intact {
+        if let Some(witness) = witness.filter(|_| is_intact) {
             return self.follow_own_lease(witness).await.map(|()| None);
         }
         let (ours, current) = (self.catalogue.leases().await?, self.current_lease().await?);
-        // Naming a lease that nobody has makes sure that ours is the first, with nobody to outwait.
-        let after = current.map_or(Some(LeaseId::default()), |it| ours.contains(&it).then_some(it));
         let lease = LeaseId(rand::random());
+        // Naming a lease that nobody has, or whose holder has ended, leaves nobody to outwait.
+        let unheld = match (current, witness) {
+            (None, _) => Some(LeaseId::default()),
+            (Some(last), Some(witness)) if witness.saw_the_end_of(last) => {
+                witness.saw_sole_leases([lease, last])?;
+                Some(last)
+            }
+            _ => None,
+        };
+        let after = unheld.or(current.filter(|it| ours.contains(it)));
         self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
         let taken = self.submit_for_lease(Action::TakeLease { lease, after }).await;
         if matches!(taken, Err(CatchUpError::Leased)) {
             self.submit_for_lease(Action::AwaitLease).await?;
         }
         taken?;
-        if current.is_none() {
+        if unheld.is_some() {
             self.catalogue.note_outwaited(lease).await?;
         }
-        Ok(current.map(|_| lease))
+        Ok(unheld.is_none().then_some(lease))
     }
 
     /// An intact catalogue is so only if it follows its own lease, whose holder had our folder. An

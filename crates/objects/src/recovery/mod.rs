@@ -339,8 +339,8 @@ impl Recovery {
     }
 
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.
-    /// `known` is the roll as it was when we joined, and `intact` is the catalogue's witness, if
-    /// that has shown it to be as it was left.
+    /// `known` is the roll as it was when we joined, and `is_intact` says whether `ours`, the
+    /// catalogue's witness, has shown it to be as it was left.
     ///
     /// A run that is level and has beaten since is proof, for it beats only in a database that has
     /// forgotten nothing. After two beats it has heard of a commit that follows our joining, so it
@@ -349,7 +349,8 @@ impl Recovery {
     pub(crate) async fn try_to_recover(
         &self,
         known: &[Run],
-        intact: Option<&Witness>,
+        ours: Option<&Witness>,
+        is_intact: bool,
     ) -> Result<Option<LeaseId>, CatchUpError> {
         let runs = self.leadership.members();
         let living = || runs.iter().filter(|run| !run.retired);
@@ -359,7 +360,7 @@ impl Recovery {
             }
             Some(peer) => peer.id,
             None if living().all(|run| !run.level && run.id >= self.run) => {
-                self.take_the_key(retired(&runs), intact).await?;
+                self.take_the_key(retired(&runs), ours, is_intact).await?;
                 self.run
             }
             None => return Ok(None),
@@ -372,19 +373,18 @@ impl Recovery {
     async fn take_the_key(
         &self,
         retired: Vec<RunId>,
-        intact: Option<&Witness>,
+        witness: Option<&Witness>,
+        is_intact: bool,
     ) -> Result<(), CatchUpError> {
-        let following = self.leadership.take_lease(intact).await?;
+        let following = self.leadership.take_lease(witness, is_intact).await?;
         let first_tick = self.tick_of_a_quorum().await?.after(1);
         self.catalogue.number_from(first_tick).await?;
         let outwait =
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         let usual_wait = sleep(USUAL_WAIT);
-        let settle = future::try_join(
-            self.settle_all(retired, intact.is_some()),
-            self.until_tick(first_tick),
-        );
+        let settle =
+            future::try_join(self.settle_all(retired, is_intact), self.until_tick(first_tick));
         match future::try_select(pin!(outwait), pin!(settle))
             .await
             .map_err(|it| it.factor_first().0)?
