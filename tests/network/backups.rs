@@ -94,9 +94,8 @@ async fn a_restore_brings_back_all_that_happened_since_the_backup() {
     // The fourth needs no backup of its own, and must then be able to carry the quorum.
     verifiers[3].restart().await;
     wait_until_it_answers(&rig, &verifiers[3]).await;
-    rig.gateways()[0].restart().await;
-    rig.wait_for_gateway().await;
     verifiers[0].kill().await;
+    rig.gateways()[0].restart().await;
     acknowledged.assert_it_stands(&rig).await;
 }
 
@@ -208,8 +207,6 @@ async fn a_backup_from_before_a_verifier_was_replaced_replays_through_the_handov
     verifiers[3].empty_data_dir();
     verifiers[3].restart().await;
     restore(&rig, &verifiers[1..3]).await;
-    // A gateway takes its lease at once only if every verifier is up.
-    verifiers[0].restart().await;
     rig.restart_gateway(Process::empty_data_dir).await;
     rig.wait_for_gateway().await;
     assert_eq!(rig.read("file").await.unwrap(), bytes);

@@ -79,17 +79,33 @@ async fn a_verifier_whose_journal_alone_is_put_back_learns_that_from_a_witness()
     assert!(verifiers[1..].iter().all(|it| !it.log().contains("in lanes have been rolled back")));
 }
 
-#[tokio::test]
-async fn a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_node() {
+/// The gateway is left paused.
+async fn save_without_the_last_verifier_and_lose_a_holder() -> (Rig, Vec<(String, Bytes)>) {
     // So long that the dead node is not replaced, and no lane closes by itself.
     let profile = Profile { window_slots: 3000, ..small_profile() };
     let rig = Setup { profile, ..Setup::default() }.start().await;
-    let verifiers = rig.verifiers();
-    verifiers[3].kill().await;
+    rig.verifiers()[3].kill().await;
     let files = save_some(&rig, "file").await;
     let receipt = rig.s3().receipt(BUCKET, &files[3].0).await.unwrap();
     rig.gateways()[0].pause();
     rig.holders(&receipt)[0].kill().await;
+    (rig, files)
+}
+
+#[tokio::test]
+async fn a_rebuild_finds_files_whose_signers_are_too_few_and_whose_seal_lacks_a_node() {
+    let (rig, files) = save_without_the_last_verifier_and_lose_a_holder().await;
+    let verifiers = rig.verifiers();
+    verifiers[3].restart().await;
+    wait_until_it_answers(&rig, &verifiers[3]).await;
+    verifiers[0].kill().await;
+    assert_a_rebuild_finds(&rig, &files).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_finds_files_whose_signer_has_lost_its_journal_and_whose_seal_lacks_a_node() {
+    let (rig, files) = save_without_the_last_verifier_and_lose_a_holder().await;
+    let verifiers = rig.verifiers();
     verifiers[0].kill().await;
     fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
     join_all([&verifiers[0], &verifiers[3]].map(Process::restart)).await;
@@ -257,6 +273,19 @@ async fn a_disputed_lane_holds_up_no_handover_and_the_treasury_closes_it() {
 
 #[tokio::test]
 async fn receipts_stand_when_one_verifier_is_gone_for_good_and_another_loses_its_journal() {
+    let rig = three_nodes().start().await;
+    let (verifiers, files) = (rig.verifiers(), save_some(&rig, "before").await);
+    join_all(verifiers[..2].iter().map(Process::kill)).await;
+    fs::remove_file(verifiers[0].file(JOURNAL[0])).unwrap();
+    verifiers[0].restart().await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    rig.replace_verifier(&verifiers[1]).await;
+    assert_a_rebuild_finds(&rig, &files).await;
+    save_some(&rig, "after").await;
+}
+
+#[tokio::test]
+async fn a_lane_keeps_its_batch_when_one_verifier_is_gone_for_good_and_another_loses_its_journal() {
     let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
     let (rig, verifiers) = (&scene.rig, scene.rig.verifiers());
     let (terms, first) = lane_with_a_receipt(&scene).await;
