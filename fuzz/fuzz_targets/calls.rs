@@ -74,6 +74,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<RulesInForce>,
     question::<VerdictsOf>,
     question::<LeaseOf>,
+    question::<UnheededBefore>,
     question::<ConfirmLease>,
     question::<FaultsOf>,
     question::<RecentWindows>,

@@ -8,6 +8,7 @@ use arbitrary::Arbitrary;
 use fuzz::Damage;
 use lived_in::world::{World, data_roots, key, payer, sealed_roots, treasury, verifier};
 use lived_in::{NODES, WORLD};
+use protocol::calls::question::{SeatBits, Unheeded};
 use protocol::*;
 
 const MAX_STEPS: usize = 24;
@@ -140,6 +141,7 @@ fn actions(
         (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),
         (payer(), Action::KeepLease(lease)),
         (payer(), Action::AwaitLease),
+        (payer(), Action::StopHeeding { lease, unheeded: Unheeded { since: protocol::Tick(large), seats: SeatBits(large) } }),
         (payer(), Action::RenounceLeeway { lease, since: protocol::Tick(large) }),
         (
             operator.clone(),

@@ -251,12 +251,39 @@ async fn a_copy_need_not_wait_for_a_verifier_that_its_original_no_longer_heeds()
     copy.restart().await;
     let leeway = rig::small_profile().slot() * Leeway::SLOTS;
     timeout(leeway, save_at_the_successor_and_end_its_side(&rig)).await.expect("it waited");
+    two_that_confirm_the_old_lease_get_no_stale_answer(&rig, last).await;
+}
 
+/// Each successor has an empty disk on another machine. The first runs on, cut off as above.
+#[tokio::test]
+async fn nor_need_a_successor_whose_catalogue_is_empty_or_the_one_after_it() {
+    let rig = apart(false).await;
+    let ([first, second], verifiers) =
+        (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.verifiers());
+    wait_for_leeway(&rig, &verifiers[0], true).await;
+    verifiers[0].kill().await;
+    let has_told = |it: &Process| it.log().matches("no successor will wait").count();
+    wait_for("it to be missed", async || has_told(&first) > 0).await;
+    first.freeze().await;
+    let last = wait_for_leeway(&rig, &verifiers[1], true).await;
+    second.restart().await;
+    save_without_outwaiting_a_leeway(&rig, 1).await;
+
+    wait_for("the successor to say so too", async || has_told(&second) > 0).await;
+    second.kill().await;
+    second.write_config(&gateway::Config { data_dir: rig.path("third"), ..second.config() });
+    second.restart().await;
+    save_without_outwaiting_a_leeway(&rig, 1).await;
+    save_at_the_successor_and_end_its_side(&rig).await;
+    two_that_confirm_the_old_lease_get_no_stale_answer(&rig, last).await;
+}
+
+async fn two_that_confirm_the_old_lease_get_no_stale_answer(rig: &Rig, last: LeaseConfirmation) {
     let aged = LeaseConfirmation { currency: Currency::Aged, ..last };
-    for verifier in &verifiers[..2] {
-        impersonate(&rig, verifier, move |_, _| std::future::ready(Some(aged))).await;
+    for verifier in &rig.verifiers()[..2] {
+        impersonate(rig, verifier, move |_, _| std::future::ready(Some(aged))).await;
     }
-    the_first_gateway_gives_no_stale_answer(&rig).await;
+    the_first_gateway_gives_no_stale_answer(rig).await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use protocol::calls::question::Leeway;
+use protocol::calls::question::{Leeway, SeatBits};
 use protocol::{Label, LeaseId};
 
 use super::sql::{Db, exists, first, run};
@@ -11,9 +11,6 @@ use super::{Catalogue, Result, RunId, runs};
 
 /// Verifiers, by their places in a committee.
 pub type Seats = BTreeSet<usize>;
-
-/// Seats are kept as the bits of an integer. Any later seat is always heeded.
-const KEPT_SEATS: usize = 63;
 
 impl Catalogue {
     /// The verifiers on whose word a run may not use this leeway. `None` if it may not use it at all.
@@ -39,8 +36,7 @@ impl Catalogue {
         let witness = self.witness.clone();
         let write = move |db: Db| {
             runs::check_alive(db, ours)?;
-            let all = &unheeded(db, leeway)? | &seats;
-            let bits: u64 = all.range(..KEPT_SEATS).map(|seat| 1 << seat).sum();
+            let SeatBits(bits) = SeatBits::from_iter(&unheeded(db, leeway)? | &seats);
             // An earlier grant's seats are overwritten, so that grant must never be used again.
             let sql = "UPDATE head SET leeway_floor = ?1, unheeded = ?2 WHERE leeway_floor <= ?1";
             run(db, sql, (leeway.since.0, bits))?;
@@ -89,5 +85,5 @@ pub(crate) fn keep_in_doubt(db: Db, label: &Label) -> Result<()> {
 fn unheeded(db: Db, leeway: Leeway) -> Result<Seats> {
     let sql = "SELECT unheeded FROM head WHERE leeway_floor = ?1";
     let bits: u64 = first(db, sql, (leeway.since.0,), |row| row.get(0))?.unwrap_or(0);
-    Ok((0..KEPT_SEATS).filter(|seat| bits >> seat & 1 == 1).collect())
+    Ok(SeatBits(bits).seats().collect())
 }

@@ -57,6 +57,7 @@ impl Store {
         let leadership = self.leadership.clone();
         jobs.spawn("assurance", async move { leadership.keep_confirming().await });
         repeat!(jobs, "quorum", self.handles.profile.slot(), self.leadership => try_to_reach_quorum);
+        repeat!(jobs, "unheeded", self.handles.profile.slot(), self.leadership => publish_unheeded);
         note_duplicates(self);
         let working = async {
             match catch_up(self, open, witness).await {

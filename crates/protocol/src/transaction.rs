@@ -4,6 +4,7 @@ use codec::byte_string;
 use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
+use crate::calls::question::Unheeded;
 use crate::{
     Credits, LaneId, LeaseId, PadId, PublicKey, Release, ReplicaId, SectorId, SegmentSet, Signed,
     Statement, StoredBatch, Tick, Verifier, Vote, Window,
@@ -151,6 +152,9 @@ pub enum Action {
     ListStored { lane: LaneId, batches: Vec<StoredBatch> },
     /// The treasury closes a sector's stranded lane on the batches that two of its nodes list.
     CloseStranded(SectorId),
+
+    /// A gateway says that nobody heeds these verifiers, under its lease or an earlier one.
+    StopHeeding { lease: LeaseId, unheeded: Unheeded },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -3,7 +3,8 @@
 use proof::SectorRoot;
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, IsDecoded, LeaseConfirmation, LeaseOf, Locate, LossList,
-    LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time, Unheeded,
+    UnheededBefore,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
@@ -109,6 +110,13 @@ impl Answers<ConfirmLease> for Ledger {
             epoch: self.committee().epoch,
             currency: self.next_committee().map_or(Currency::Current, |_| Currency::Unknown),
         })
+    }
+}
+
+impl Answers<UnheededBefore> for Ledger {
+    fn answer(&self, &UnheededBefore(key, lease): &UnheededBefore) -> Option<Option<Unheeded>> {
+        self.tables.leases.get(key).filter(|held| held.id == lease)?;
+        Some(self.tables.unheeded.get(key).and_then(|it| it.before))
     }
 }
 

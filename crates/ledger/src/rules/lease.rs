@@ -1,11 +1,11 @@
 //! Leases, by which the holders of one key agree on who acts for it. Taking one freezes the key's lanes.
 
-use protocol::calls::question::Leeway;
+use protocol::calls::question::{Leeway, Unheeded};
 use protocol::{LEASE_TICKS, LeaseId, PublicKey, Rejection, Tick};
 
 use super::require;
 use crate::Ledger;
-use crate::state::Lease;
+use crate::state::{Lease, UnheededByLease};
 
 /// Long enough for a gateway that was deposed to get back in touch, and to wait in its turn.
 const CONTEST_TICKS: u32 = 600;
@@ -22,7 +22,25 @@ impl Ledger {
         let last = self.tables.leases.get(author).copied().unwrap_or_default();
         let until = self.head.tick.after(LEASE_TICKS);
         self.tables.leases.insert(author, Lease { id, until, is_awaited: false, ..last });
+        // The new holder heeds every verifier until it says otherwise.
+        if let Some(before) = self.tables.unheeded.remove(author).and_then(|it| it.now) {
+            self.tables
+                .unheeded
+                .insert(author, UnheededByLease { now: None, before: Some(before) });
+        }
         self.freeze_lanes(|_, lane| lane.terms.owner == author);
+        Ok(())
+    }
+
+    pub(super) fn stop_heeding(
+        &mut self,
+        author: PublicKey,
+        id: LeaseId,
+        unheeded: Unheeded,
+    ) -> Result<(), Rejection> {
+        require(self.tables.leases.get(author).is_some_and(|it| it.id == id), Rejection::KeyInUse)?;
+        let last = self.tables.unheeded.get(author).copied().unwrap_or_default();
+        self.tables.unheeded.insert(author, UnheededByLease { now: Some(unheeded), ..last });
         Ok(())
     }
 

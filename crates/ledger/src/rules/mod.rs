@@ -151,6 +151,7 @@ impl Ledger {
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
+            Action::StopHeeding { lease, unheeded } => self.stop_heeding(author, lease, unheeded),
             Action::AwaitLease => self.await_lease(author),
             Action::RenounceLeeway { lease, since } => self.renounce_leeway(author, lease, since),
             Action::CancelReplacement => self.cancel_replacement(author),

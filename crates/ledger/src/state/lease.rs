@@ -1,6 +1,6 @@
 //! Who acts for a gateway's key.
 
-use protocol::calls::question::Leeway;
+use protocol::calls::question::{Leeway, Unheeded};
 use protocol::{LeaseId, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -20,4 +20,13 @@ impl Lease {
     pub(crate) fn has_rival(&self, now: Tick) -> bool {
         self.is_awaited || now < self.contested_until
     }
+}
+
+/// The verifiers that a key's gateways have stopped heeding.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnheededByLease {
+    /// As the holder of the lease has said.
+    pub(crate) now: Option<Unheeded>,
+    /// As the holder of the one before it had.
+    pub(crate) before: Option<Unheeded>,
 }

@@ -40,7 +40,7 @@ pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
 pub use lane::Lane;
 pub(crate) use lane::{Journal, Stranded, Unused};
-pub(crate) use lease::Lease;
+pub(crate) use lease::{Lease, UnheededByLease};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
@@ -263,6 +263,7 @@ tables! {
     40 leases: PublicKey => Lease,
     /// The last window in which each key got into a crowded slot for nothing.
     41 passes: PublicKey => Window,
+    42 unheeded: PublicKey => UnheededByLease,
     /// Sectors that were open in a backup that release 0.1 restored. See [`PastRestores`].
     90 open_at_backup: SectorId => (),
     60 pads: PoolOf => PadPool,

@@ -1,6 +1,8 @@
 //! Leases on a key.
 
-use protocol::calls::question::{ConfirmLease, LeaseConfirmation, LeaseOf};
+use protocol::calls::question::{
+    ConfirmLease, LeaseConfirmation, LeaseOf, SeatBits, Unheeded, UnheededBefore,
+};
 use protocol::{Action, LEASE_TICKS, LeaseId, Rejection};
 
 use crate::world::{World, payer};
@@ -73,4 +75,21 @@ fn no_leeway_is_granted_for_a_while_after_two_catalogues_were_alive() {
     (0..600).for_each(|_| world.slot());
     world.must(&payer(), Action::KeepLease(LeaseId(3)));
     assert!(confirmation(&world).leeway.is_some());
+}
+
+#[test]
+fn only_the_next_lease_learns_which_verifiers_a_holder_had_stopped_heeding() {
+    let mut world = World::new(3, 3);
+    take_and_keep(&mut world, 1);
+    let unheeded =
+        Unheeded { since: confirmation(&world).leeway.unwrap().since, seats: SeatBits(2) };
+    let stop = |lease| Action::StopHeeding { lease: LeaseId(lease), unheeded };
+    let before = |lease| UnheededBefore(payer().public(), LeaseId(lease));
+    world.must(&payer(), stop(1));
+    assert_eq!(world.ask(before(1)), None);
+    take_and_keep(&mut world, 2);
+    world.rejects(&payer(), stop(1), Rejection::KeyInUse);
+    assert_eq!(world.ask(before(2)), Some(unheeded));
+    take_and_keep(&mut world, 3);
+    assert_eq!(world.ask(before(3)), None, "the second holder may heed them all");
 }

@@ -2,7 +2,7 @@
 //!
 //! With leeway, a gateway answers on the word of any f+1 verifiers, so a successor must reach every
 //! one of them, or wait until their word has run out. A gateway therefore stops heeding a verifier that
-//! is down, and notes that in its catalogue, where its successor is most likely to start.
+//! is down, and notes that in its catalogue, and then on the ledger for a successor that lacks it.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -10,7 +10,9 @@ use std::time::Duration;
 use catalogue::Seats;
 use daemon::lock;
 use futures::{StreamExt, future};
-use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, Leeway};
+use protocol::calls::question::{
+    ConfirmLease, Currency, LeaseConfirmation, Leeway, Unheeded, UnheededBefore,
+};
 use protocol::{Action, Committee, LeaseId};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -99,6 +101,25 @@ impl Leadership {
         }
     }
 
+    /// Verifiers of an earlier release do not know this action, so nothing else may wait for it.
+    pub(crate) async fn publish_unheeded(&self) -> Result<(), CatchUpError> {
+        let Some(said) = self.last_said() else { return Ok(()) };
+        let Some((lease, leeway)) = said.lease.zip(said.leeway) else { return Ok(()) };
+        // An old copy of a catalogue knows its original's lease, but may not speak for it.
+        let taken = lock(&self.succession).map(|it| it.lease);
+        if self.lease.get().copied().or(taken) != Some(lease) {
+            return Ok(());
+        }
+        let seats = self.catalogue.unheeded(leeway).await?;
+        let unheeded = Unheeded { since: leeway.since, seats: seats.iter().copied().collect() };
+        if !seats.is_empty() && *lock(&self.published) != Some((lease, unheeded)) {
+            self.submit_for_lease(Action::StopHeeding { lease, unheeded }).await?;
+            *lock(&self.published) = Some((lease, unheeded));
+            tracing::info!(?seats, "no successor will wait for the verifiers that are down");
+        }
+        Ok(())
+    }
+
     /// Spares the next gateway to start a wait, unless the ledger seems to have halted.
     pub async fn leave_no_leeway(&self) -> Result<(), CatchUpError> {
         match self.last_said().filter(|said| said.currency != Currency::Aged) {
@@ -125,7 +146,16 @@ impl Leadership {
         let Succession { began, leeway, .. } = self.succession(lease).await?;
         let outlast = |age: Duration| sleep_until(began + age.mul_f64(CLOCK_SLACK));
         let current = async {
-            self.until_seen_by_all(lease, leeway).await?;
+            if let Some(leeway) = leeway {
+                tokio::select! {
+                    biased;
+                    seen = self.until_seen_by_all(lease, leeway) => seen?,
+                    seats = self.until_some_were_unheeded(lease, leeway) => {
+                        self.catalogue.stop_heeding(self.run, leeway, seats).await?;
+                        self.until_seen_by_all(lease, leeway).await?;
+                    }
+                }
+            }
             outlast(LeaseConfirmation::CURRENT_FOR).await;
             Ok::<_, CatchUpError>(())
         };
@@ -164,14 +194,22 @@ impl Leadership {
         }
     }
 
+    /// The verifiers on whose word no predecessor uses the leeway. It never returns if the ledger
+    /// names none.
+    async fn until_some_were_unheeded(&self, lease: LeaseId, leeway: Leeway) -> Seats {
+        let question = UnheededBefore(self.network.key().public(), lease);
+        loop {
+            match self.network.ask(&question, ASK_TIMEOUT).await {
+                Ok(Some(it)) if it.since == leeway.since => return it.seats.seats().collect(),
+                Ok(_) => future::pending().await,
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Returns once no honest verifier is left on whose word the leeway could be used, or another
     /// gateway on the catalogue has done the waiting.
-    async fn until_seen_by_all(
-        &self,
-        lease: LeaseId,
-        leeway: Option<Leeway>,
-    ) -> Result<(), CatchUpError> {
-        let Some(leeway) = leeway else { return Ok(()) };
+    async fn until_seen_by_all(&self, lease: LeaseId, leeway: Leeway) -> Result<(), CatchUpError> {
         let mut harmless = self.catalogue.unheeded(leeway).await?;
         while !self.catalogue.has_outwaited(lease).await? {
             if let Some(committee) = self.committee_of(leeway.epoch) {

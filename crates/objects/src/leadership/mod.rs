@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use archive::Archive;
 use catalogue::{Catalogue, Run, RunId};
 use client::Network;
+use protocol::calls::question::Unheeded;
 use protocol::{LeaseId, Profile};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -42,6 +43,8 @@ pub struct Leadership {
     reading_under: OnceLock<LeaseId>,
     confirmations: Confirmations,
     succession: Mutex<Option<Succession>>,
+    /// What this run last told the ledger.
+    published: Mutex<Option<(LeaseId, Unheeded)>>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
     probe: Probe,
@@ -61,6 +64,7 @@ impl Leadership {
             saving_under: OnceLock::new(),
             confirmations: Confirmations::default(),
             succession: Mutex::default(),
+            published: Mutex::default(),
             heard_from_quorum: Mutex::default(),
             probe: Probe::default(),
         }

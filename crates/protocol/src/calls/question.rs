@@ -128,6 +128,43 @@ impl LeaseConfirmation {
 
 asks!(ConfirmLease, "ledger/confirm-lease/3" => LeaseConfirmation, CLASS: TrafficClass = TrafficClass::Lease);
 
+/// Verifiers, as one bit for each seat. A seat beyond the 63rd is never among them.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatBits(pub u64);
+
+impl SeatBits {
+    /// The catalogue keeps them in a signed integer.
+    const SEATS: usize = 63;
+
+    /// In order.
+    pub fn seats(self) -> impl Iterator<Item = usize> {
+        (0..Self::SEATS).filter(move |seat| self.0 >> seat & 1 == 1)
+    }
+}
+
+impl FromIterator<usize> for SeatBits {
+    fn from_iter<I: IntoIterator<Item = usize>>(seats: I) -> Self {
+        let kept = seats.into_iter().filter(|seat| *seat < Self::SEATS);
+        Self(kept.fold(0, |bits, seat| bits | 1 << seat))
+    }
+}
+
+/// Verifiers on whose word no gateway uses a grant of leeway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheeded {
+    /// When the leeway was granted.
+    pub since: Tick,
+    /// Their seats in its committee.
+    pub seats: SeatBits,
+}
+
+/// Which verifiers had the gateways of all earlier leases stopped heeding? Waits until the key has
+/// this lease.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct UnheededBefore(pub PublicKey, pub LeaseId);
+
+asks!(UnheededBefore, "ledger/unheeded-before/1" => Option<Unheeded>);
+
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ use protocol::calls::lanes::{EndOfLane, StrandedAt, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps, LeaseConfirmation,
     LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RolesOf,
-    RosterOf, SectorsOf, WantedFrom,
+    RosterOf, SectorsOf, UnheededBefore, WantedFrom,
 };
 use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf, RulesInForce};
 use protocol::calls::report::{
@@ -109,6 +109,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)
         .route(prompt::<LeaseOf>)
+        .route(prompt::<UnheededBefore>)
         .route(prompt::<Locate>)
         .route(prompt::<EndOfRepair>)
         .route(prompt::<Keeps>)

@@ -7,7 +7,7 @@ use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
-    SectorsOf,
+    SectorsOf, UnheededBefore,
 };
 use protocol::calls::report::{CustodyOf, GetStatus, StatusOf};
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf};
@@ -84,6 +84,7 @@ impl Verifiers {
             question::<OutcomeOf>,
             question::<BalanceOf>,
             question::<LeaseOf>,
+            question::<UnheededBefore>,
             question::<Locate>,
             question::<SectorsOf>,
             question::<LossesOf>,
