@@ -408,6 +408,14 @@ async fn a_404_a_412_and_a_needless_delete_all_wait_for_the_lease() {
     assert!(!early.is_ok_and(|deleted| deleted.is_ok()), "a delete was answered unconfirmed");
 }
 
+#[tokio::test]
+async fn a_gateway_is_not_ready_from_the_moment_that_too_many_verifiers_have_died() {
+    let rig = Setup::default().start().await;
+    rig.wait_for_gateway().await;
+    join_all(rig.verifiers()[..2].iter().map(Process::kill)).await;
+    assert!(!rig.s3().is_ready().await, "it is ready in a halt");
+}
+
 /// Such verifiers say that they were last in step with 2f+1 some time ago.
 #[tokio::test]
 async fn a_gateway_is_not_ready_while_the_verifiers_answer_it_but_not_each_other() {

@@ -56,7 +56,7 @@ impl Store {
     ) -> &'static str {
         let leadership = self.leadership.clone();
         jobs.spawn("assurance", async move { leadership.keep_confirming().await });
-        repeat!(jobs, "quorum", self.handles.profile.slot(), self.leadership => try_to_reach_quorum);
+        repeat!(jobs, "quorum", Duration::ZERO, self.leadership => try_to_reach_quorum);
         repeat!(jobs, "unheeded", self.handles.profile.slot(), self.leadership => publish_unheeded);
         note_duplicates(self);
         let working = async {

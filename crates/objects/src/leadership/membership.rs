@@ -13,13 +13,9 @@ use std::time::Duration;
 
 use catalogue::{CatalogueError, Reach, Run, RunId};
 use daemon::lock;
-use protocol::calls::question::LeaseOf;
-use protocol::{Committee, LEASE_TICKS};
-use tokio::time::Instant;
+use protocol::LEASE_TICKS;
 
 use super::Leadership;
-use crate::context::ASK_TIMEOUT;
-use crate::failure::{CatchUpError, Failure};
 
 const BEAT_PAUSE: Duration = Duration::from_millis(500);
 /// Counted in our own beats, so a database that stalls for everyone retires nobody.
@@ -57,28 +53,12 @@ impl Leadership {
         }
     }
 
-    pub(crate) async fn try_to_reach_quorum(&self) -> Result<(), CatchUpError> {
-        let question = LeaseOf(self.network.key().public());
-        self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
-        *lock(&self.heard_from_quorum) = Some(Instant::now());
-        Ok(())
-    }
-
-    /// Whether an upload would succeed now, as far as we know.
-    pub async fn is_ready(&self) -> Result<bool, Failure> {
-        // Only a query shows that the database is still there.
-        self.probe.query(&self.catalogue).await?;
-        Ok(!self.catalogue.is_doubting()
-            && self.reach() == Reach::VerifiersAndNodes
-            && self.were_verifiers_in_step(self.silence()))
-    }
-
     /// How long the verifiers may fail us before that counts.
-    fn silence(&self) -> Duration {
+    pub(super) fn silence(&self) -> Duration {
         (self.profile.slot() * LEASE_TICKS).max(MIN_SILENCE)
     }
 
-    fn reach(&self) -> Reach {
+    pub(super) fn reach(&self) -> Reach {
         match lock(&self.heard_from_quorum).is_some_and(|at| at.elapsed() < self.silence()) {
             false => Reach::CutOff,
             true if self.archive.ready() => Reach::VerifiersAndNodes,

@@ -9,6 +9,7 @@ mod leeway;
 mod membership;
 mod probe;
 mod read_lease;
+mod readiness;
 
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -24,6 +25,7 @@ use self::leeway::Succession;
 use self::probe::Probe;
 use self::read_lease::Confirmations;
 pub use self::read_lease::LeaseQuestion;
+use self::readiness::QuorumChecks;
 use crate::context::Handles;
 
 /// This gateway's standing among the others with its key.
@@ -47,6 +49,7 @@ pub struct Leadership {
     published: Mutex<Option<(LeaseId, Unheeded)>>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
+    quorum_checks: QuorumChecks,
     probe: Probe,
 }
 
@@ -66,6 +69,7 @@ impl Leadership {
             succession: Mutex::default(),
             published: Mutex::default(),
             heard_from_quorum: Mutex::default(),
+            quorum_checks: QuorumChecks::default(),
             probe: Probe::default(),
         }
     }
