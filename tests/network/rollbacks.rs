@@ -252,6 +252,9 @@ async fn a_verifier_that_has_lost_its_share_does_not_report_that_it_is_level() {
     verifier.restart().await;
     wait_until_it_answers(&rig, verifier).await;
     assert_eq!(verifier.metric("verifier_level").await, 0.0);
+    let status = rig.cli(["status"]).await.ok();
+    assert!(status.contains(&format!("verifier {} has no share", verifier.id)), "{status}");
+    assert_eq!(status.matches("has no share").count(), 1);
 }
 
 #[tokio::test]

@@ -129,7 +129,7 @@ async fn warn_of_losses(shared: &Shared) {
                  catching up or cut off, the verifiers have been rolled back: stop them all"
             );
         }
-        if shared.head().is_some_and(|head| head.seat.is_some() && head.share.is_none()) {
+        if shared.lacks_share() {
             tracing::error!(
                 "this verifier has a seat but no share of the network's key, so it signs nothing \
                  and counts as one of the f that may fail: replace it, while 2f+1 others have theirs"

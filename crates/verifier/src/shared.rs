@@ -73,6 +73,10 @@ impl Shared {
         self.seated_head().filter(|_| level)
     }
 
+    pub(crate) fn lacks_share(&self) -> bool {
+        self.head().is_some_and(|head| head.seat.is_some() && head.share.is_none())
+    }
+
     /// Whether this key is a verifier's, now or after the next handover.
     pub(crate) fn is_verifier(&self, key: &PublicKey) -> bool {
         let Some(head) = self.head() else {

@@ -10,10 +10,12 @@ use client::health::{HealthError, NetworkHealth};
 use client::s3::{Credentials, S3};
 use daemon::words::span;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::Peer;
 use protocol::calls::report::{NodeStatus, Repairs, Status};
 use protocol::calls::traffic::GetTraffic;
+use protocol::calls::verifier::LacksShare;
 use serde::Serialize;
 use serde_json::json;
 
@@ -64,9 +66,11 @@ impl ShowStatus {
         let unproven = [health.warning(), health.shortfall(), silence(&network, &health).await];
         let unproven = unproven.into_iter().flatten();
         let status = health.status;
-        let releases = Releases::of_all(&network, &status).await;
+        let (releases, shareless) =
+            tokio::join!(Releases::of_all(&network, &status), shareless(&network, &status));
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
-        let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
+        let warnings =
+            warnings.chain(shareless).chain(releases.paused()).chain(releases.outdated()).collect();
         let report = Report { status, releases, warnings, uploads_wait_for: self.holdup().await };
         out.show(&report, &report)
     }
@@ -100,6 +104,22 @@ async fn silence(network: &Network, health: &NetworkHealth) -> Option<String> {
             span(age)
         )
     })
+}
+
+/// The ledger does not record this, so each verifier is asked.
+async fn shareless(network: &Network, status: &Status) -> Vec<String> {
+    let warnings = status.committee.verifiers.iter().map(async |verifier| {
+        let lacks_it =
+            network.client().call(&verifier.peer, &LacksShare, CALL_TIMEOUT).await.ok()?;
+        lacks_it.then(|| {
+            format!(
+                "verifier {} has no share of the network's key, so it signs nothing: have the \
+                 treasury replace it, while 2f+1 others have theirs",
+                verifier.peer.key
+            )
+        })
+    });
+    join_all(warnings).await.into_iter().flatten().collect()
 }
 
 fn awaited(status: &Status) -> impl Iterator<Item = String> {

@@ -69,6 +69,12 @@ pub struct HasLostHistory;
 
 call!(HasLostHistory, "verifier/has-lost-history/1" => bool);
 
+/// Asks a verifier whether it has a seat, but no share of the network's key to sign with.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LacksShare;
+
+call!(LacksShare, "verifier/lacks-share/1" => bool);
+
 /// Asks for a share of the certificate that a node needs before it deletes anything. `None` while
 /// the verifier is catching up.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -31,8 +31,8 @@ use protocol::calls::report::{
 };
 use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
-    ReadClock, Refused, Submit,
+    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, LacksShare,
+    Parcel, ReadClock, Refused, Submit,
 };
 use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -102,6 +102,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
+        .route(|desk: Arc<Desk>, _, _: LacksShare| async move { desk.shared.lacks_share() })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
         .route(|_, _, _: GetRelease| async { Release::current() })
         .route(confirm_lease)
