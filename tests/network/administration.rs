@@ -155,9 +155,11 @@ async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled
     // A node answers the command's hail, and will never take a share.
     let absentee = rig.node_status(&rig.nodes()[0]).await;
     let (key, address) = (absentee.id.to_string(), format!("--address={}", absentee.address));
+    let silent = std::net::TcpListener::bind(rig::free_address()).unwrap();
+    let consensus = format!("--consensus-address={}", silent.local_addr().unwrap());
     let name_for = async |old: &Process| {
-        let (old, consensus) = (old.id.to_string(), "--consensus-address=127.0.0.1:1");
-        rig.cli(["treasury", "replace-verifier", &old, &key, &address, consensus]).await
+        let old = old.id.to_string();
+        rig.cli(["treasury", "replace-verifier", &old, &key, &address, &consensus]).await
     };
     let is_awaited = async || rig.cli(["status"]).await.ok().contains("cancel-replacement");
 
@@ -176,7 +178,6 @@ async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled
 }
 
 #[tokio::test]
-#[should_panic(expected = "named at a closed port")]
 async fn a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named() {
     let rig = Setup::default().start().await;
     let newcomer = rig.node_status(&rig.nodes()[0]).await;
@@ -185,6 +186,17 @@ async fn a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named() {
     let closed = format!("--consensus-address={}", rig::free_address());
     let ran = rig.cli(["treasury", "replace-verifier", &old, &new, &address, &closed]).await;
     assert!(!ran.succeeded, "a newcomer was named at a closed port");
+    ran.fails_with("the verifiers cannot connect");
+    let same = format!("--consensus-address={}", newcomer.address);
+    let replace = ["treasury", "replace-verifier", &old, &new, &address, &same];
+    rig.cli(replace).await.fails_with("the same");
+    rig.cli(["treasury", "cancel-replacement"]).await.fails_with("no replacement is under way");
+
+    let (treasury, dial) = (rig.network(), protocol::calls::verifier::Dial(newcomer.address));
+    let verifier = &treasury.genesis().committee.verifiers[0].peer;
+    assert!(treasury.client().call(verifier, &dial, rig::PATIENCE).await.unwrap());
+    let stranger = net::Client::new(&protocol::SecretKey::generate());
+    assert!(stranger.call(verifier, &dial, rig::PATIENCE).await.is_err());
 }
 
 #[tokio::test]

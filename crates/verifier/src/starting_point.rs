@@ -42,6 +42,11 @@ pub(crate) async fn starting_point(
         let is_ours = |anchor: &Anchor| NetworkKey::from(anchor.sharing().public()) == genesis.key;
         anchor.filter(is_ours).ok_or(Error::WrongNetwork)
     };
+    // The verifiers try this port before the treasury names a newcomer.
+    let _port = match is_founder {
+        true => None,
+        false => Some(daemon::listen(config.consensus_listen, "`consensus_listen`").await?),
+    };
     loop {
         let (source, (store, found)) = match recovery.run(at_least).await? {
             (store, None) => {

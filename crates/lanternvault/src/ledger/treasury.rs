@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use client::Network;
+use futures::future::join_all;
+use protocol::calls::verifier::Dial;
 use protocol::{Action, Credits, Peer, PublicKey, SectorId, TrafficClass, Verifier};
 use tokio::time::sleep;
 
@@ -16,6 +18,8 @@ use crate::values;
 /// A newcomer that was started a moment ago may not be listening yet.
 const HAILS: u32 = 20;
 const HAIL_PAUSE: Duration = Duration::from_millis(500);
+const DIALS: u32 = 4;
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub(crate) enum Treasury {
@@ -148,6 +152,7 @@ impl Treasury {
                 let done = "resharing the key: keep the old verifier until `status` lists the new";
                 let network = signer.connect()?;
                 hail(&network, &new.peer).await?;
+                have_verifiers_dial(&network, &new).await?;
                 act(&network, Action::ReplaceVerifier { old, new }, done, out).await
             }
             Self::CancelReplacement { signer } => {
@@ -178,4 +183,27 @@ async fn hail(network: &Network, newcomer: &Peer) -> Result<()> {
     }
     let address = &newcomer.address;
     bail!("the newcomer is not at {address} ({why}): start it first, and check its key and address")
+}
+
+/// A slip in the consensus address would not show until two verifiers that cannot be dialled need each
+/// other. It takes f+1 to refuse it, so that no liar can keep its seat this way.
+async fn have_verifiers_dial(network: &Network, newcomer: &Verifier) -> Result<()> {
+    let address = &newcomer.consensus_address;
+    ensure!(
+        *address != newcomer.peer.address,
+        "the two addresses are the same: give the port of `consensus_listen` for consensus"
+    );
+    let (committee, dial) = (network.latest_committee().await, Dial(address.clone()));
+    for _ in 0..DIALS {
+        let ask = async |it: &Verifier| network.client().call(&it.peer, &dial, DIAL_TIMEOUT).await;
+        let replies = join_all(committee.verifiers.iter().map(ask)).await.into_iter().flatten();
+        if replies.filter(|is_reached| !is_reached).count() < committee.one_honest() {
+            return Ok(());
+        }
+        sleep(HAIL_PAUSE).await;
+    }
+    bail!(
+        "the verifiers cannot connect to {address}: give the port of the newcomer's \
+         `consensus_listen`, and open it to them"
+    )
 }

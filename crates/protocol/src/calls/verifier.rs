@@ -145,3 +145,10 @@ pub struct CalledBack {
 }
 
 call!(CallBack, "verifier/call-back/1" => Option<CalledBack>);
+
+/// The treasury asks a verifier whether it can connect to a newcomer's consensus address, which may be
+/// open to verifiers alone.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Dial(pub String);
+
+call!(Dial, "verifier/dial/1" => bool);

@@ -31,10 +31,11 @@ use protocol::calls::report::{
 };
 use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, LacksShare,
-    Parcel, ReadClock, Refused, Submit,
+    Certify, CertifyCommittee, CertifyFates, Collect, Dial, Endorsed, Fates, HasLostHistory,
+    LacksShare, Parcel, ReadClock, Refused, Submit,
 };
 use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, Statement};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -60,6 +61,7 @@ const LEVEL_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_DEFERENCE: Duration = Duration::from_secs(1);
 /// How long a status waits for the ledger to hear of a lane's first batch.
 const LONGEST_REPORT: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Desk {
     shared: Arc<Shared>,
@@ -145,6 +147,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<HistoryOf>)
         .route(bulky::<FaultsOf>)
         .route_from(|_, _| true, call_back::call_back)
+        .route_if::<Dial>(is_treasury, |_, _, Dial(address)| async move {
+            matches!(timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
+        })
         .route_if::<Pulse>(may_pulse, |desk: Arc<Desk>, from, pulse| async move {
             let _may_be_lost = desk.shared.pulses.try_send((from, pulse));
         })
@@ -154,6 +159,10 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route_if::<FetchParts>(is_verifier, |desk: Arc<Desk>, _, parts| async move {
             desk.shared.shelf.fetch(parts).await
         })
+}
+
+fn is_treasury(desk: &Arc<Desk>, key: &PublicKey) -> bool {
+    desk.shared.head().is_some_and(|head| head.ledger.treasury() == *key)
 }
 
 /// A liar's flood is turned away unread, or it would stall the proof runtime.
