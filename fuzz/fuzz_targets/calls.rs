@@ -42,6 +42,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<HasLostHistory>,
     call::<Collect>,
     call::<CallBack>,
+    call::<ReadHeight>,
     call::<Dial>,
     call::<LacksShare>,
     call::<ReadClock>,

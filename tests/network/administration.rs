@@ -177,6 +177,36 @@ async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled
     assert_eq!(founders[2].metric("verifier_double_votes").await, 0.0);
 }
 
+/// Stand-ins for two halves of a split. The half that is a block behind is the nearer.
+#[tokio::test]
+async fn balance_shows_the_later_half_of_verifiers_that_are_split() {
+    use protocol::calls::{question::BalanceOf, verifier::ReadHeight};
+    let rig = Setup::default().start().await;
+    let mut servers = Vec::new();
+    for (verifier, height) in rig.verifiers().iter().zip([7, 7, 6, 6]) {
+        verifier.kill().await;
+        let far_off =
+            move || tokio::time::sleep(std::time::Duration::from_millis((height - 6) * 200));
+        let router = net::Router::new(())
+            .route(move |(), _, _: ReadHeight| async move {
+                far_off().await;
+                Some(height)
+            })
+            .route(move |(), _, _: BalanceOf| async move {
+                far_off().await;
+                Some(protocol::Credits(height))
+            });
+        servers.push(crate::leases::serve_in_place_of(verifier, router).await);
+    }
+    let balance = async || {
+        let said = rig.cli(["balance", &rig.gateways()[0].id.to_string(), "--json"]).await;
+        said.json::<serde_json::Value>()["balance"].clone()
+    };
+    assert_eq!(balance().await, 7);
+    servers[..2].iter().for_each(|server| server.abort());
+    assert_eq!(balance().await, 6, "one half can still be read");
+}
+
 #[tokio::test]
 async fn a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named() {
     let rig = Setup::default().start().await;

@@ -79,11 +79,18 @@ async fn impersonate<F>(
 ) where
     F: Future<Output = Option<LeaseConfirmation>> + Send + 'static,
 {
+    let router = Router::new(rig.network()).route(move |network, _, asked| answer(network, asked));
+    serve_in_place_of(verifier, router).await;
+}
+
+pub(crate) async fn serve_in_place_of<S: Clone + Send + Sync + 'static>(
+    verifier: &Process,
+    router: Router<S>,
+) -> tokio::task::AbortHandle {
     let config: verifier::Config = verifier.config();
     let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
     let key = daemon::load_key(&config.key_file).unwrap();
-    let router = Router::new(rig.network()).route(move |network, _, asked| answer(network, asked));
-    tokio::spawn(net::serve(listener, &key, router, <_>::default()));
+    tokio::spawn(net::serve(listener, &key, router, <_>::default())).abort_handle()
 }
 
 fn peer_of(verifier: &Process) -> Peer {

@@ -43,8 +43,13 @@ impl NetworkFile {
 
     /// The network, for questions that anyone may ask.
     pub(crate) fn visit(&self) -> Result<Network> {
-        Ok(Network::open(self.path()?, &SecretKey::generate())?)
+        open_network(self.path()?, &SecretKey::generate())
     }
+}
+
+/// How every command reaches the verifiers.
+pub(crate) fn open_network(genesis_file: &Path, key: &SecretKey) -> Result<Network> {
+    Ok(Network::open(genesis_file, key)?.without_going_back())
 }
 
 /// What receipts are checked against.
@@ -90,12 +95,12 @@ impl Signer {
 
     pub(crate) fn connect(&self) -> Result<Network> {
         let key = self.key()?;
-        Ok(Network::open(self.file.path()?, &key)?)
+        open_network(self.file.path()?, &key)
     }
 
     /// Connects to the network that a configuration names. An option may name no other.
     pub(crate) fn connect_to(&self, network_file: &Path) -> Result<Network> {
-        let network = Network::open(network_file, &self.key()?)?;
+        let network = open_network(network_file, &self.key()?)?;
         ensure!(
             self.file.network.is_none() || self.file.genesis()?.key == network.genesis().key,
             "the configuration is for another network: leave out --network and LANTERNVAULT_NETWORK"

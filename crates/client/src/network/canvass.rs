@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use net::{Encoded, Patience};
 use protocol::{Call, Committee, Peer};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -18,6 +18,14 @@ const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// Verifiers are asked at different moments, so an answer that changes may match an older one.
 const ANSWERS_KEPT: usize = 4;
+
+/// Which verifiers are called.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Whom {
+    All,
+    /// See [`super::floor`].
+    AboveFloor,
+}
 
 /// The latest answers of each verifier.
 pub(super) struct Heard<A> {
@@ -49,13 +57,23 @@ impl Network {
         wait: Duration,
         settle: impl Fn(&Heard<A>, &A) -> Option<T>,
     ) -> Result<T, NoAnswer> {
+        self.canvass_some(Whom::All, call, wait, settle).await
+    }
+
+    pub(super) async fn canvass_some<A, T>(
+        &self,
+        whom: Whom,
+        call: &impl Call<Reply = Option<A>>,
+        wait: Duration,
+        settle: impl Fn(&Heard<A>, &A) -> Option<T>,
+    ) -> Result<T, NoAnswer> {
         let mut committees = self.committee();
         let until_settled = async {
             self.confirm_committee().await;
             loop {
                 let committee = committees.borrow_and_update().clone();
                 tokio::select! {
-                    Some(settled) = self.canvass_among(committee, call, &settle) => break settled,
+                    Some(settled) = self.canvass_among(committee, whom, call, &settle) => break settled,
                     _ = committees.changed() => {}
                 }
             }
@@ -67,10 +85,11 @@ impl Network {
     pub(super) async fn canvass_among<A, T>(
         &self,
         committee: Committee,
+        whom: Whom,
         call: &impl Call<Reply = Option<A>>,
         settle: impl Fn(&Heard<A>, &A) -> Option<T>,
     ) -> Option<T> {
-        let mut replies = pin!(self.keep_calling_all(&committee, call, FIRST_PAUSE));
+        let mut replies = pin!(self.keep_calling_some(&committee, whom, call, FIRST_PAUSE));
         let mut heard = Heard::new(committee);
         while let Some((seat, reply)) = replies.next().await {
             let Some(answer) = reply else { continue };
@@ -99,9 +118,19 @@ impl Network {
         call: &'a C,
         first_pause: Duration,
     ) -> impl Stream<Item = (usize, C::Reply)> + use<'a, C> {
+        self.keep_calling_some(committee, Whom::All, call, first_pause)
+    }
+
+    fn keep_calling_some<'a, C: Call>(
+        &'a self,
+        committee: &Committee,
+        whom: Whom,
+        call: &'a C,
+        first_pause: Duration,
+    ) -> impl Stream<Item = (usize, C::Reply)> + use<'a, C> {
         let mut all = stream::SelectAll::new();
         for (seat, verifier) in committee.verifiers.iter().enumerate() {
-            let replies = self.keep_calling(verifier.peer.clone(), call, first_pause);
+            let replies = self.keep_calling(verifier.peer.clone(), whom, call, first_pause);
             all.push(replies.map(move |reply| (seat, reply)).boxed());
         }
         all
@@ -130,6 +159,7 @@ impl Network {
     fn keep_calling<'a, C: Call>(
         &'a self,
         peer: Peer,
+        whom: Whom,
         call: &'a C,
         first_pause: Duration,
     ) -> impl Stream<Item = C::Reply> + Send + use<'a, C> {
@@ -140,6 +170,10 @@ impl Network {
                 }
                 due = Some(Instant::now() + pause);
                 pause = (pause * 2).min(LONGEST_PAUSE);
+                if whom == Whom::AboveFloor && !self.is_above_floor(&peer).boxed().await {
+                    self.suspect_a_new_committee();
+                    continue;
+                }
                 match self.call_verifier(&peer, call).await {
                     Ok(reply) => break Some((reply, (peer, due, pause))),
                     Err(error) => {

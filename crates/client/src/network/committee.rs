@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Network;
-use super::canvass::Heard;
+use super::canvass::{Heard, Whom};
 
 const FOLLOW_PAUSE_SLOTS: u32 = 5;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -134,7 +134,7 @@ impl Network {
             let same = heard.one_each(|endorsed| endorsed.statement == lead);
             self.combine(&lead, same, lead.quorum())
         };
-        let certified = self.canvass_among(lead.clone(), &CertifyCommittee, settle);
+        let certified = self.canvass_among(lead.clone(), Whom::All, &CertifyCommittee, settle);
         timeout(CHECK_TIMEOUT, certified).await.ok()?.map(Lead::Later)
     }
 }

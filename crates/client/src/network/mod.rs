@@ -4,6 +4,7 @@ mod canvass;
 mod certify;
 mod committee;
 mod demand;
+mod floor;
 mod lanes;
 mod submit;
 mod tails;
@@ -21,6 +22,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::LogWitness;
+use canvass::Whom;
 
 pub use certify::{CertifyBatchError, CertifyError};
 pub use submit::SubmitError;
@@ -55,6 +57,7 @@ struct Shared {
     is_ledger_lost: AtomicBool,
     clock: Mutex<Option<(Time, Instant)>>,
     witness: OnceLock<Arc<LogWitness>>,
+    floor: OnceLock<floor::Floor>,
 }
 
 /// Too few verifiers gave the same answer in time.
@@ -94,6 +97,7 @@ impl Network {
                 is_ledger_lost: false.into(),
                 clock: Mutex::default(),
                 witness: OnceLock::new(),
+                floor: OnceLock::new(),
             }),
             None,
         )
@@ -164,7 +168,10 @@ impl Network {
         question: &Q,
         timeout: Duration,
     ) -> Result<Q::Answer, NoAnswer> {
-        self.canvass(question, timeout, |heard, newest| {
+        // An answer that 2f+1 share is recent in any case.
+        let is_quorum = |committee: &Committee| enough(committee) >= committee.quorum();
+        let whom = if is_quorum(&self.0.committee.borrow()) { Whom::All } else { Whom::AboveFloor };
+        self.canvass_some(whom, question, timeout, |heard, newest| {
             let agreeing = heard.one_each(|answer| answer == newest).count();
             (agreeing >= enough(&heard.committee)).then(|| newest.clone())
         })
@@ -179,7 +186,7 @@ impl Network {
         timeout: Duration,
         recent: impl Fn(&Q::Answer) -> bool,
     ) -> Result<Q::Answer, NoAnswer> {
-        self.canvass(question, timeout, |heard, newest| {
+        self.canvass_some(Whom::AboveFloor, question, timeout, |heard, newest| {
             let agreeing = heard.one_each(|answer| answer == newest).count();
             (recent(newest) && agreeing >= heard.committee.one_honest()).then(|| newest.clone())
         })
@@ -196,17 +203,19 @@ impl Network {
         progress: impl Fn(&Q::Answer) -> P,
     ) -> Result<Q::Answer, NoAnswer> {
         let latest = watch::Sender::new(None::<Q::Answer>);
-        let unsurpassed = self.canvass(question, timeout, |heard, newest| {
-            let agreeing = heard.one_each(|answer| answer == newest).count();
-            if agreeing >= heard.committee.one_honest()
-                && latest.borrow().as_ref().is_none_or(|it| progress(it) <= progress(newest))
-            {
-                latest.send_replace(Some(newest.clone()));
-            }
-            let best = latest.borrow().clone()?;
-            let not_ahead = heard.one_each(|answer| progress(answer) <= progress(&best)).count();
-            (not_ahead >= heard.committee.quorum()).then_some(best)
-        });
+        let unsurpassed =
+            self.canvass_some(Whom::AboveFloor, question, timeout, |heard, newest| {
+                let agreeing = heard.one_each(|answer| answer == newest).count();
+                if agreeing >= heard.committee.one_honest()
+                    && latest.borrow().as_ref().is_none_or(|it| progress(it) <= progress(newest))
+                {
+                    latest.send_replace(Some(newest.clone()));
+                }
+                let best = latest.borrow().clone()?;
+                let not_ahead =
+                    heard.one_each(|answer| progress(answer) <= progress(&best)).count();
+                (not_ahead >= heard.committee.quorum()).then_some(best)
+            });
         let has_waited = async {
             _ = latest.subscribe().wait_for(Option::is_some).await;
             tokio::time::sleep(QUORUM_TIMEOUT).await;

@@ -69,6 +69,12 @@ pub struct HasLostHistory;
 
 call!(HasLostHistory, "verifier/has-lost-history/1" => bool);
 
+/// Asks a verifier for the height of the block that it answers from. `None` while it answers nothing.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ReadHeight;
+
+call!(ReadHeight, "verifier/height/1" => Option<u64>);
+
 /// Asks a verifier whether it has a seat, but no share of the network's key to sign with.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct LacksShare;

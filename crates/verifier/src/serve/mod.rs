@@ -32,7 +32,7 @@ use protocol::calls::report::{
 use protocol::calls::tails::{BatchesOf, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Dial, Endorsed, Fates, HasLostHistory,
-    LacksShare, Parcel, ReadClock, Refused, Submit,
+    LacksShare, Parcel, ReadClock, ReadHeight, Refused, Submit,
 };
 use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, Statement};
 use tokio::net::TcpStream;
@@ -105,6 +105,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
         .route(|desk: Arc<Desk>, _, _: LacksShare| async move { desk.shared.lacks_share() })
+        .route(|desk: Arc<Desk>, _, _: ReadHeight| async move {
+            desk.shared.level_head().map(|head| head.ledger.height())
+        })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
         .route(|_, _, _: GetRelease| async { Release::current() })
         .route(confirm_lease)

@@ -120,7 +120,7 @@ impl Init {
         let key_file = absolute(self.config.with_extension("key"))?;
         let inside = "the keys would be lost with the data: pass a --config outside that folder";
         ensure!(!key_file.starts_with(&disk.path), inside);
-        let network = Network::open(self.network.path()?, &key_in(&key_file)?)?;
+        let network = crate::options::open_network(self.network.path()?, &key_in(&key_file)?)?;
         let _ours = Stamp::of(&network).claim(&disk.path)?;
         let status = network.ask(&GetStatus, ASK_TIMEOUT).await?;
 

@@ -65,7 +65,7 @@ impl ShowStatus {
         let config: node::Config = daemon::read_config(&self.config)?;
         let key = daemon::load_key(&config.key_file)?;
         let (id, here) = (key.public(), config.listen.to_string());
-        let network = Network::open(&config.network_file, &SecretKey::generate())?;
+        let network = crate::options::open_network(&config.network_file, &SecretKey::generate())?;
         let profile = network.genesis().profile.clone();
         warn_if_insecure(&profile);
 

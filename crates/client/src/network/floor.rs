@@ -1,0 +1,70 @@
+//! Keeping a command from showing an older ledger than an earlier command did.
+//!
+//! Verifiers that are split in half all go on answering, and one half may be a block behind. A command
+//! remembers nothing, so it first finds the highest block that f+1 answer from, and then believes no
+//! verifier until that has reached it.
+
+use std::collections::HashSet;
+use std::sync::Mutex;
+
+use daemon::lock;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use net::Refusal;
+use protocol::calls::verifier::ReadHeight;
+use protocol::{Peer, PublicKey, Verifier};
+use tokio::sync::OnceCell;
+
+use super::{Network, QUORUM_TIMEOUT};
+
+#[derive(Default)]
+pub(super) struct Floor {
+    height: OnceCell<u64>,
+    reached_by: Mutex<HashSet<PublicKey>>,
+}
+
+impl Network {
+    /// From now on, the word of f+1 verifiers counts only if they have reached every block that f+1
+    /// had when the first question was asked. That question takes one more round trip.
+    pub fn without_going_back(self) -> Self {
+        self.0.floor.get_or_init(Floor::default);
+        self
+    }
+
+    /// Whether this verifier's next answer will be recent enough.
+    pub(super) async fn is_above_floor(&self, peer: &Peer) -> bool {
+        let Some(floor) = self.0.floor.get() else { return true };
+        let height = *floor.height.get_or_init(|| self.find_floor(floor)).await;
+        if height == 0 || lock(&floor.reached_by).contains(&peer.key) {
+            return true;
+        }
+        let is_above = match self.call_verifier(peer, &ReadHeight).await {
+            Ok(theirs) => theirs >= Some(height),
+            Err(error) => matches!(error, net::Error::Refused(Refusal::UnknownCall)),
+        };
+        lock(&floor.reached_by).extend(is_above.then_some(peer.key));
+        is_above
+    }
+
+    /// Any f+1 that have answered before have a member among any 2f+1, so it need hear no more once
+    /// that many are not ahead.
+    async fn find_floor(&self, floor: &Floor) -> u64 {
+        let committee = self.committee().borrow().clone();
+        let ask = |verifier: Verifier| async move {
+            let height = self.client().call(&verifier.peer, &ReadHeight, QUORUM_TIMEOUT).await;
+            Some((height.ok()??, verifier.peer.key))
+        };
+        let mut replies: FuturesUnordered<_> =
+            committee.verifiers.clone().into_iter().map(ask).collect();
+        let (mut heard, mut height) = (Vec::new(), 0);
+        while heard.get(committee.quorum() - 1).is_none_or(|&(theirs, _)| theirs > height)
+            && let Some(reply) = replies.next().await
+        {
+            heard.extend(reply);
+            heard.sort_unstable();
+            height = heard.iter().nth_back(committee.one_honest() - 1).map_or(0, |it| it.0);
+        }
+        lock(&floor.reached_by).extend(heard.iter().filter(|it| it.0 >= height).map(|it| it.1));
+        height
+    }
+}
