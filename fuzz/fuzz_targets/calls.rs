@@ -20,7 +20,7 @@ use protocol::calls::{
 use verifier::inspect::{Decode, Hail};
 use verifier::lanes::Commits;
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
-use verifier::state::{Digest, FetchParts, ListCheckpoints};
+use verifier::state::{AncestorOf, Digest, FetchParts, ListCheckpoints};
 
 const CALLS: &[fn(&[u8])] = &[
     challenge,
@@ -42,6 +42,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<HasLostHistory>,
     call::<Collect>,
     call::<CallBack>,
+    call::<AncestorOf>,
     call::<ReadHeight>,
     call::<Dial>,
     call::<LacksShare>,

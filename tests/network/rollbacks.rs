@@ -194,22 +194,47 @@ async fn wait_until_more_nodes_are_asked_for(rig: &Rig) {
     wait_for("the verifiers to ask for more nodes", waits).await;
 }
 
-#[tokio::test]
-async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_outgrown_it() {
-    let rig = three_nodes().start().await;
-    let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
+/// Leaves verifiers that were rolled back running on a fork, with checkpoints above the given height.
+async fn fork_beyond_the_log(rig: &Rig) -> f64 {
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
     join_all(nodes.iter().map(Process::kill)).await;
-    let marks = nodes.iter().flat_map(|node| marks_of(&rig, node));
+    let marks = nodes.iter().flat_map(|node| marks_of(rig, node));
     let beyond_the_log = marks.map(|mark| mark.statement.height).max().unwrap() as f64 + 100.0;
     join_all(verifiers.iter().map(Process::restart)).await;
     verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
-    hurry_checkpoints(&rig, |_| ()).await;
+    hurry_checkpoints(rig, |_| ()).await;
     for verifier in &verifiers {
         let is_beyond =
             async || verifier.metric("verifier_checkpoint_height").await > beyond_the_log;
         wait_for("a checkpoint of the fork", is_beyond).await;
     }
+    beyond_the_log
+}
 
+#[tokio::test]
+async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork() {
+    let rig = three_nodes().start().await;
+    let (first, _) = (&rig.verifiers()[0], roll_back(&rig).await);
+    fork_beyond_the_log(&rig).await;
+    first.kill().await;
+    first.empty_data_dir();
+    fs::remove_dir_all(first.file("secrets")).unwrap();
+    fs::rename(first.file("secrets.latest"), first.file("secrets")).unwrap();
+    let resumptions = || first.log().matches("resuming").count();
+    let before = resumptions();
+    start_with(first, rig.path("devnet/network.json")).await;
+    let has_refused = async || {
+        assert_eq!(resumptions(), before, "it has resumed from the fork's checkpoint");
+        first.log().contains("the ledger has forked: other verifiers")
+    };
+    wait_for("it to refuse", has_refused).await;
+}
+
+#[tokio::test]
+async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_outgrown_it() {
+    let rig = three_nodes().start().await;
+    let (verifiers, acknowledged) = (rig.verifiers(), roll_back(&rig).await);
+    let beyond_the_log = fork_beyond_the_log(&rig).await;
     join_all(verifiers.iter().map(Process::kill)).await;
     swap(&rig, &["secrets"], "fork", "latest");
     let (first, fork) = (&verifiers[0], rig.path("fork"));

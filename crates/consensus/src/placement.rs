@@ -24,13 +24,23 @@ pub enum Placement {
 
 /// Looks for an anchor in the log. Consensus must not be running on that folder.
 pub async fn placement(config: &Config, anchor: &Anchor) -> Result<Placement, Error> {
+    placement_of_block(config, anchor, anchor.height, anchor.digest).await
+}
+
+/// The same for any block, given an anchor of the same chain.
+pub async fn placement_of_block(
+    config: &Config,
+    anchor: &Anchor,
+    height: u64,
+    digest: [u8; 32],
+) -> Result<Placement, Error> {
     let blocks = storage::archive(&anchor.membership.era, "blocks", ());
     if !config.data_dir.join(blocks.value_partition).try_exists()? {
         return Ok(Placement::Unknown);
     }
     let (runtime, context) = Runtime::start(&config.data_dir, &config.timing).await?;
     // commonware answers a failed disk with a panic.
-    let found = AssertUnwindSafe(look_up(context, anchor)).catch_unwind().await;
+    let found = AssertUnwindSafe(look_up(context, anchor, height, digest)).catch_unwind().await;
     runtime.stop().await;
     found.map_err(|_| Error::disk("its files cannot be opened"))?.map_err(Error::disk)
 }
@@ -38,18 +48,20 @@ pub async fn placement(config: &Config, anchor: &Anchor) -> Result<Placement, Er
 async fn look_up(
     context: Context,
     anchor: &Anchor,
+    height: u64,
+    digest: [u8; 32],
 ) -> Result<Placement, commonware_storage::archive::Error> {
     let era = &anchor.membership.era;
     let blocks: Archive<_, _, Digest, Proposal> =
         Archive::init(context, storage::archive(era, "blocks", ())).await?;
-    let index = anchor.height.saturating_sub(era.base);
+    let index = height.saturating_sub(era.base);
     let ours = match blocks.get(Identifier::Index(index + 1)).await? {
         Some(next) => Some(next.parent),
         None if index == 0 => None,
         None => blocks.get(Identifier::Index(index)).await?.map(|block| block.digest()),
     };
     Ok(match ours {
-        Some(ours) if ours.0 == anchor.digest => Placement::OnLog,
+        Some(ours) if ours.0 == digest => Placement::OnLog,
         Some(_) => Placement::OffLog,
         None => Placement::Unknown,
     })

@@ -19,7 +19,7 @@ use crate::publish::{Due, Publisher};
 use crate::retention::Retention;
 use crate::shared::Shared;
 use crate::starting_point::starting_point;
-use crate::state::{Checkpoint, Recovery, Store};
+use crate::state::{Checkpoint, Log, Recovery, Store};
 use crate::{Config, Error, witnesses};
 
 /// A halted ledger has no block to tell us that we have caught up.
@@ -91,6 +91,7 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     let (handle, mut blocks) = consensus::start(settings, anchor).await?;
     let (due, checkpoints) = watch::channel(None);
     let executed = watch::Sender::new(blocks.anchor().clone());
+    shared.log.send_replace(Some(Log(handle.clone(), executed.subscribe())));
     let (Err(error), ()) = tokio::join!(
         async {
             let ended = tokio::select! {
@@ -101,6 +102,7 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
                 }
             };
             shared.head.send_replace(None);
+            shared.log.send_replace(None);
             ended
         },
         keep_checkpoints(shared, store, saved, retention, &handle, checkpoints),

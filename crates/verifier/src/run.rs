@@ -54,6 +54,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let shared = Arc::new(Shared {
         network,
         head: watch::Sender::default(),
+        log: watch::Sender::default(),
         watermark: Watermark::open(&config.secrets_dir)?,
         lanes: Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?,
         witnesses,

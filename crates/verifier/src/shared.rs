@@ -15,7 +15,7 @@ use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
-use crate::state::{Shelf, Watermark};
+use crate::state::{Log, Shelf, Watermark};
 use crate::weights::Weights;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
@@ -25,6 +25,8 @@ pub(crate) struct Shared {
     pub(crate) network: Network,
     /// `None` while a checkpoint is being loaded or fetched.
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
+    /// `None` while consensus is not running.
+    pub(crate) log: watch::Sender<Option<Log>>,
     pub(crate) watermark: Watermark,
     pub(crate) witnesses: Witnesses,
     pub(crate) lanes: Lanes,

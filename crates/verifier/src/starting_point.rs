@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::execute::CEREMONY_TIMEOUT;
 use crate::retention::Retention;
 use crate::shared::Shared;
-use crate::state::{Checkpoint, Recovery, Store, StoreError};
+use crate::state::{Checkpoint, Recovery, Store, StoreError, place_by_peers};
 use crate::{Config, Error};
 
 const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
@@ -58,8 +58,14 @@ pub(crate) async fn starting_point(
         };
         if let Some(checkpoint) = found.map(Arc::new) {
             let anchor = of_our_network(codec::decode(&checkpoint.anchor).ok())?;
-            let is_ours = match (consensus::placement(&founding, &anchor).await?, source) {
-                (Placement::OffLog, _) => false,
+            let placement = match (consensus::placement(&founding, &anchor).await?, source) {
+                (Placement::Unknown, Source::Peers) => {
+                    ask_peers(shared, &recovery, &founding, &anchor).await?
+                }
+                (placement, _) => placement,
+            };
+            let is_ours = match (placement, source) {
+                (Placement::OffLog, _) | (Placement::Unknown, Source::Peers) => false,
                 // Nothing is answered until a replay has reproduced the watermark's state.
                 (Placement::Unknown, Source::DataDir) => {
                     anchor.height() <= shared.watermark.height()
@@ -75,6 +81,7 @@ pub(crate) async fn starting_point(
             match source {
                 Source::DataDir => {}
                 Source::LocalBackup => retention.set_local_backup_aside().await?,
+                Source::Peers if placement == Placement::Unknown => {}
                 Source::Peers => return Err(Error::PeersForked(anchor.height())),
             }
             continue;
@@ -95,5 +102,23 @@ pub(crate) async fn starting_point(
             "waiting for a checkpoint: f+1 verifiers must be up, and have named this one"
         );
         sleep(RECOVERY_PAUSE).await;
+    }
+}
+
+/// Peers offer a checkpoint before their logs are open, so they are asked for as long as they offer it.
+async fn ask_peers(
+    shared: &Shared,
+    recovery: &Recovery<'_>,
+    log: &consensus::Config,
+    anchor: &Anchor,
+) -> Result<Placement, Error> {
+    let mut is_offered = true;
+    loop {
+        let placement = place_by_peers(shared, log, anchor).await?;
+        if placement != Placement::Unknown || !is_offered {
+            return Ok(placement);
+        }
+        sleep(RECOVERY_PAUSE).await;
+        is_offered = recovery.offered().await.is_some_and(|it| it.height == anchor.height());
     }
 }

@@ -41,7 +41,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::rounds::{Health, Pulse};
 use crate::shared::{Head, Shared};
-use crate::state::{FetchParts, ListCheckpoints};
+use crate::state::{AncestorOf, FetchParts, ListCheckpoints};
 use ration::{Ration, Rations};
 use watchlist::Watchlist;
 
@@ -158,6 +158,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         })
         .route_if::<ListCheckpoints>(is_verifier, |desk: Arc<Desk>, _, _| async move {
             desk.shared.shelf.list()
+        })
+        .route_if::<AncestorOf>(is_verifier, |desk: Arc<Desk>, _, asked: AncestorOf| async move {
+            asked.answer(&desk.shared).await
         })
         .route_if::<FetchParts>(is_verifier, |desk: Arc<Desk>, _, parts| async move {
             desk.shared.shelf.fetch(parts).await

@@ -27,6 +27,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         lanes: crate::lanes::Lanes::open(secrets.path(), key(0).public(), 0).unwrap(),
         network: Network::new(genesis, &key(0)),
         head: <_>::default(),
+        log: <_>::default(),
         watermark: Watermark::open(secrets.path()).unwrap(),
         directory: NodeDirectory::open(secrets.path()),
         has_lost_history: false.into(),

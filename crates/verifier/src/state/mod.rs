@@ -6,6 +6,7 @@
 //! are gone, the pages that differ are fetched from peers, under a summary that f+1 agree on.
 //! A file that cannot be read is copied to a folder beside it before anything replaces it.
 
+mod ancestry;
 mod manifest;
 mod previous;
 mod recovery;
@@ -18,6 +19,8 @@ use bytes::Bytes;
 use consensus::Attestation;
 use ledger::Ledger;
 
+pub use ancestry::{Ancestor, AncestorOf};
+pub(crate) use ancestry::{Log, place_by_peers};
 pub use manifest::{Digest, Manifest, Summary};
 pub(crate) use previous::Stored;
 pub use recovery::Recovery;
