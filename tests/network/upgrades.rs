@@ -260,6 +260,32 @@ async fn too_few_upgraded_verifiers_change_nothing_and_one_that_missed_the_switc
     assert_same_ledger(rig, &expected).await;
 }
 
+/// The checkpoint is put where a newcomer would have fetched it to.
+#[tokio::test]
+async fn a_newcomer_that_has_fetched_a_checkpoint_of_the_previous_release_follows_that_ledger() {
+    let (stored, _) = unpack(RESTORED);
+    let (rig, verifiers) = (&stored.rig, stored.rig.verifiers());
+    let newcomer = &verifiers[3];
+    let [key_file, data_dir, secrets_dir] = ["key", "data", "secrets"].map(|it| rig.path(it));
+    rig.cli(["key", "new", key_file.to_str().unwrap()]).await.ok();
+    let config =
+        verifier::Config { key_file, data_dir, secrets_dir, founders: vec![], ..newcomer.config() };
+    newcomer.write_config(&config);
+    newcomer.restart().await;
+    wait_for_log(newcomer, "waiting for a checkpoint", 1).await;
+    newcomer.kill().await;
+    for name in ["checkpoint.sqlite", "checkpoint.sqlite-wal"] {
+        let bytes = fs::read(verifiers[0].data_dir.join(name)).unwrap_or_default();
+        fs::write(config.data_dir.join(name), bytes).unwrap();
+    }
+    crate::divergence::start_with(newcomer, config.network_file).await;
+    let follows = async || {
+        assert!(!newcomer.log().contains("cannot read it"), "the newcomer has exited");
+        newcomer.log().contains("until 2f+1 verifiers have been upgraded")
+    };
+    wait_for("it to follow the ledger", follows).await;
+}
+
 #[tokio::test]
 async fn after_the_migration_the_ledger_outlasts_every_data_dir_being_emptied_or_put_back() {
     let (stored, expected) = unpack(RULES_8);

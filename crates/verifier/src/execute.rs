@@ -19,8 +19,8 @@ use crate::publish::{Due, Publisher};
 use crate::retention::Retention;
 use crate::shared::Shared;
 use crate::starting_point::starting_point;
-use crate::state::{Checkpoint, Log, Recovery, Store};
-use crate::{Config, Error, witnesses};
+use crate::state::{Checkpoint, Log, Recovery, Store, StoreError};
+use crate::{Config, Error, upgrade, witnesses};
 
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
@@ -34,7 +34,7 @@ const DIVERGED_LINGER: Duration = Duration::from_millis(300);
 
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
-    if let Err(error) = crate::upgrade::run(shared, config).await {
+    if let Err(error) = upgrade::run(shared, config).await {
         return error;
     }
     let (mut at_least, mut has_discarded) = (0, false);
@@ -55,6 +55,15 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
                     return error;
                 }
                 tracing::warn!("discarded our blocks, to fetch them again");
+            }
+            Err(error @ Error::Store(StoreError::Incompatible(_))) => {
+                let is_new = shared.watermark.get().is_none();
+                if !is_new || !upgrade::has_previous_checkpoint(config).await.unwrap_or(false) {
+                    return error;
+                }
+                if let Err(error) = upgrade::run(shared, config).await {
+                    return error;
+                }
             }
             Err(error) => return error,
         }

@@ -39,7 +39,7 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Result<(), Error> {
     let never_moved = config.old_blocks_dir().exists() && !config.blocks_dir().exists();
     let rules = match shared.watermark.get() {
         Some(answered) => answered.rules,
-        None if never_moved => *PREVIOUS_RULES.end(),
+        None if never_moved || has_previous_checkpoint(config).await? => *PREVIOUS_RULES.end(),
         None => return Ok(()),
     };
     if (FOUNDING_RULES..=RULES_VERSION).contains(&rules) {
@@ -76,6 +76,12 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Result<(), Error> {
     shared.watermark.sync().await?;
     tracing::info!(height = migrated.height, rules = migrated.rules, "the upgrade is complete");
     Ok(())
+}
+
+/// A newcomer learns which release its network is on only from the checkpoint that it has fetched.
+pub(crate) async fn has_previous_checkpoint(config: &Config) -> Result<bool, Error> {
+    let folder = config.data_dir.clone();
+    Ok(blocking(move || Stored::is_previous(&folder)).await?)
 }
 
 fn recovery<'a>(shared: &'a Shared, config: &'a Config) -> Recovery<'a> {

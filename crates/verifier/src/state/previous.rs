@@ -42,6 +42,10 @@ impl Stored {
         })
     }
 
+    pub(crate) fn is_previous(folder: &Path) -> Result<bool, StoreError> {
+        Ok(Store::open(folder)?.has_page(PREVIOUS_HEAD))
+    }
+
     /// Sets aside a checkpoint of the previous release, for a verifier that has moved on from it.
     pub(crate) fn retire_previous(folder: &Path) -> Result<(), StoreError> {
         let store = Store::open(folder)?;
