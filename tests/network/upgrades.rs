@@ -287,6 +287,17 @@ async fn a_newcomer_that_has_fetched_a_checkpoint_of_the_previous_release_follow
 }
 
 #[tokio::test]
+async fn no_price_is_set_for_a_gateway_that_is_still_on_release_0_1() {
+    let (stored, _) = unpack(RESTORED);
+    let gateway = &stored.rig.gateways()[0];
+    let tenants = || fs::read(gateway.config::<gateway::Config>().tenants_file).unwrap();
+    let (before, config) = (tenants(), gateway.file("config.toml"));
+    let price = ["gateway", "price", "10", "EUR", "--per=1000000", "--config", &config];
+    stored.rig.cli(price).await.fails_with("upgrade it first");
+    assert_eq!(tenants(), before);
+}
+
+#[tokio::test]
 async fn after_the_migration_the_ledger_outlasts_every_data_dir_being_emptied_or_put_back() {
     let (stored, expected) = unpack(RULES_8);
     let rig = &stored.rig;

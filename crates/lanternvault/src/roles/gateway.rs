@@ -131,17 +131,22 @@ impl Gateway {
         match self {
             Self::Run(service) => service.run(gateway::run).await,
             Self::Tenant(command) => command.run(out).await,
-            Self::Price(command) => command.run(out),
+            Self::Price(command) => command.run(out).await,
         }
     }
 }
 
 impl SetPrice {
-    fn run(self, out: Output) -> Result<()> {
+    async fn run(self, out: Output) -> Result<()> {
         let Self { amount, currency, per, from, gateway } = self;
         let (price, from) = (Price { amount, currency, per }, from.unwrap_or_else(Month::now));
+        let config = gateway.read()?;
+        ensure!(
+            !gateway::predates_prices(&config).await,
+            "a price would stop this gateway, which is still on release 0.1: upgrade it first"
+        );
         // A slip of a few zeros shows in the price of a terabyte.
-        let profile = daemon::read_genesis(&gateway.read()?.network_file)?.profile;
+        let profile = daemon::read_genesis(&config.network_file)?.profile;
         let segments = (1e12 / profile.segment_bytes() as f64) as u64;
         let credits = profile.price(1, profile.term_windows).0.saturating_mul(segments);
         let terabyte = price.of(credits.try_into().unwrap_or(i64::MAX));
