@@ -178,6 +178,56 @@ async fn verifiers_start_without_the_nodes_that_their_operators_say_are_gone() {
     wait_until_it_answers(&rig, &verifiers[3]).await;
 }
 
+#[tokio::test]
+async fn verifiers_that_restart_wait_for_no_node_that_was_away_already() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
+    rig.save("file", &random_bytes(1000)).await;
+    join_all(nodes[1..].iter().map(Process::kill)).await;
+    rig.wait_for_windows(3).await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    assert_they_resume_by_themselves(&rig).await;
+}
+
+/// The price of waiting for the others after a rollback, which looks the same to the verifiers.
+/// See `journal/bug-fork-while-most-nodes-were-away.md`.
+#[tokio::test]
+#[should_panic(expected = "they wait for dead nodes")]
+async fn verifiers_resume_although_most_nodes_died_with_them() {
+    let rig = three_nodes().start().await;
+    join_all(rig.verifiers().iter().chain(&rig.nodes()[1..]).map(Process::kill)).await;
+    assert_they_resume_by_themselves(&rig).await;
+}
+
+async fn assert_they_resume_by_themselves(rig: &Rig) {
+    assert!(do_they_resume(rig).await, "they wait for dead nodes");
+}
+
+/// Starts the verifiers, and waits until they answer or ask for more nodes.
+async fn do_they_resume(rig: &Rig) -> bool {
+    join_all(rig.verifiers().iter().map(Process::restart)).await;
+    let outcome = async || {
+        let answer = rig.network().ask(&Now, BRIEFLY).await.is_ok();
+        let wait = rig.verifiers().iter().all(|it| it.log().contains("too few nodes are in reach"));
+        (answer || wait).then_some(answer)
+    };
+    rig::wait_for_some("the verifiers to decide", outcome).await
+}
+
+/// The price of resuming with a third of the nodes down. See the same page.
+#[tokio::test]
+#[should_panic(expected = "they answer from the past")]
+async fn verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last() {
+    let rig = three_nodes().start().await;
+    let (nodes, _) = (rig.nodes(), roll_back(&rig).await);
+    join_all(nodes.iter().map(Process::kill)).await;
+    for node in &nodes[1..] {
+        fs::remove_file(node.data_dir.join("log-mark.json")).unwrap();
+        node.restart().await;
+    }
+    assert!(!do_they_resume(&rig).await, "they answer from the past");
+}
+
 /// What the operator of a stopped verifier does about nodes that are gone for good.
 fn give_up_all_nodes_but(verifier: &Process, kept: &Process) {
     let file = verifier.file("secrets/nodes.json");

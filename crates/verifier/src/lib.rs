@@ -7,6 +7,7 @@
 //! `retention` keeps a backup and every block since, and `witnesses` detects a rollback of those.
 //! [`lanes`] votes on new batches, without consensus.
 
+mod absentees;
 mod agreement;
 pub mod backup;
 mod config;

@@ -13,6 +13,7 @@ use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::report::GetStatus;
 use tokio::sync::{mpsc, watch};
 
+use crate::absentees::Absentees;
 use crate::lanes::{self, Lanes};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
@@ -59,6 +60,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         lanes: Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?,
         witnesses,
         directory: NodeDirectory::open(&config.secrets_dir),
+        absentees: Absentees::open(&config.secrets_dir),
         has_lost_history: false.into(),
         health: watch::Sender::default(),
         pulses,
@@ -150,6 +152,11 @@ async fn remember_nodes(shared: Arc<Shared>) {
             && let Err(error) = shared.directory.take_in(&pages, &mut known).await
         {
             tracing::warn!(%error, "cannot keep the node directory");
+        }
+        if let Some(head) = shared.seated_head()
+            && let Err(error) = shared.absentees.follow(&head.ledger).await
+        {
+            tracing::warn!(%error, "cannot note which nodes are away");
         }
         tokio::time::sleep(shared.network.genesis().profile.slot()).await;
     }

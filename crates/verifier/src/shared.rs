@@ -11,6 +11,7 @@ use protocol::threshold::SignatureShare;
 use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
+use crate::absentees::Absentees;
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub(crate) lanes: Lanes,
     /// It is in `secrets_dir`, so that witnesses can be asked before there is a ledger.
     pub(crate) directory: NodeDirectory,
+    pub(crate) absentees: Absentees,
     /// Whether neither our disk nor our peers can bring the ledger back to [`Self::known_height`].
     pub(crate) has_lost_history: AtomicBool,
     pub(crate) health: watch::Sender<Health>,

@@ -207,16 +207,16 @@ async fn await_gateways(shared: &Shared) {
     _ = tokio::time::timeout(GATEWAYS_CALL_WITHIN, until_peers_answer(shared)).await;
 }
 
-/// Nodes that were rolled back with us reply like any other, so it takes two thirds of all. A mark
+/// Nodes that were rolled back with us reply like any other, so it takes most of them. A mark
 /// that is ahead of us ends no wait, since a node that has yet to reply may hold a later one.
 async fn consult_nodes(shared: &Shared) {
     let nodes = &shared.directory.listing().nodes;
-    let (needed, mut heard) = ((2 * nodes.len()).div_ceil(3), HashSet::new());
+    let mut heard = HashSet::new();
     let enough_have_replied = async {
         let mut warned = Instant::now();
         loop {
             ask_nodes(shared, nodes, &mut heard).await;
-            if heard.len() >= needed {
+            if shared.absentees.are_enough(nodes, &heard) {
                 return;
             }
             if warned.elapsed() > WARNING_INTERVAL {
@@ -224,7 +224,7 @@ async fn consult_nodes(shared: &Shared) {
                 let who = if heard.is_empty() { "no node is" } else { "too few nodes are" };
                 tracing::error!(
                     heard = heard.len(),
-                    needed,
+                    listed = nodes.len(),
                     "{who} in reach to show that the ledger has not been rolled back, so this \
                      verifier answers nothing: start more nodes. If they are gone for good, stop \
                      it, take them out of `nodes.json` in `secrets_dir`, and start it again"
