@@ -65,6 +65,14 @@ fn the_dashboard_does_not_run_as_the_user_who_owns_the_keys() {
     assert_ne!(roles.unwrap(), dashboard.unwrap());
 }
 
+/// See `journal/bug-roles-share-a-user.md`.
+#[test]
+#[should_panic(expected = "every role runs as one user")]
+fn each_role_runs_as_a_user_of_its_own() {
+    let is_by_role = |line: &str| line.starts_with("User=") && line.contains("%i");
+    assert!(text("lanternvault@.service").lines().any(is_by_role), "every role runs as one user");
+}
+
 #[tokio::test]
 async fn promtool_takes_the_alerts_and_they_fire_when_they_should() {
     let cases = Path::new(env!("CARGO_MANIFEST_DIR")).join("alerts.yml");

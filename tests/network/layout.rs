@@ -52,6 +52,16 @@ async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
     assert!(printed.contains("receipt checked") && printed.contains("west"), "{printed}");
 }
 
+/// See `journal/bug-layout-speaks-plain-http.md`.
+#[tokio::test]
+#[should_panic(expected = "files cross the network in the clear")]
+async fn a_gateway_on_another_machine_is_reached_over_tls() {
+    let home = tempfile::tempdir().unwrap();
+    lay_out(home.path(), "localhost", r#"gateways = ["gateway.invalid"]"#).await;
+    let endpoint = fs::read_to_string(home.path().join("net/endpoints")).unwrap();
+    assert!(endpoint.starts_with("https://"), "files cross the network in the clear");
+}
+
 #[tokio::test]
 async fn one_of_four_shards_is_lost_and_rebuilt_while_the_others_are_untouched() {
     let home = tempfile::tempdir().unwrap();

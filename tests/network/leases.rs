@@ -171,6 +171,53 @@ async fn reads_outlast_a_halt_by_the_leeway_and_are_then_refused_until_it_ends()
     assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
 }
 
+/// See the same page. The slots are short, so that 300 of them pass quickly.
+#[tokio::test]
+#[should_panic(expected = "reads have stopped")]
+async fn reads_outlast_any_halt() {
+    let profile = protocol::Profile { slot_ms: 100, window_slots: 60, ..rig::small_profile() };
+    let halt = profile.slot() * Leeway::SLOTS + LeaseConfirmation::CURRENT_FOR * 2;
+    let rig = Setup { profile, ..crate::damage::three_nodes() }.start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    join_all(rig.verifiers()[..2].iter().map(Process::kill)).await;
+    tokio::time::sleep(halt).await;
+    rig.s3().get(BUCKET, "key").await.expect("reads have stopped");
+}
+
+/// A snapshot of a machine with its memory has the witness too. The halt keeps the gateway from
+/// catching up first. See `journal/bug-snapshot-with-memory.md`.
+#[tokio::test]
+#[should_panic(expected = "a stale answer")]
+async fn a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer() {
+    let rig = Setup::default().start().await;
+    let (gateway, snapshot) = (&rig.gateways()[0], rig.path("snapshot"));
+    rig.save("key", &random_bytes(1000)).await;
+    let open_files =
+        fs::read_dir(format!("/proc/{}/fd", gateway.pid().unwrap().as_raw_nonzero())).unwrap();
+    let witness = open_files
+        .filter_map(|it| it.ok()?.path().read_link().ok())
+        .find(|path| path.to_string_lossy().starts_with("/dev/shm/lanternvault-"))
+        .unwrap();
+    let copy = || {
+        copy_files(&gateway.data_dir, &snapshot);
+        fs::read(&witness).unwrap()
+    };
+    let memory = gateway.while_frozen(copy).await;
+    rig.save("new", &random_bytes(1000)).await;
+    for verifier in &rig.verifiers() {
+        wait_for_leeway(&rig, verifier, true).await;
+    }
+    halt_ledger(&rig);
+    rig.restart_gateway(|gateway| {
+        gateway.empty_data_dir();
+        copy_files(&snapshot, &gateway.data_dir);
+        fs::write(&witness, memory).unwrap();
+    })
+    .await;
+    first_answer(&rig.s3(), "key").await.unwrap();
+    the_first_gateway_gives_no_stale_answer(&rig).await;
+}
+
 /// The other price: a known rival takes over without waiting for a verifier that it cannot reach.
 #[tokio::test]
 async fn once_a_standby_has_waited_a_halt_stops_reads_until_it_ends() {

@@ -332,6 +332,25 @@ async fn a_verifier_that_has_lost_its_share_does_not_report_that_it_is_level() {
     assert_eq!(status.matches("has no share").count(), 1);
 }
 
+/// See `journal/no-rollback.md`.
+#[tokio::test]
+#[should_panic(expected = "too few can sign")]
+async fn the_network_signs_although_more_than_f_shares_are_lost() {
+    let rig = three_nodes().start().await;
+    for verifier in &rig.verifiers()[..2] {
+        verifier.kill().await;
+        fs::remove_file(verifier.file("secrets/share-0")).unwrap();
+        verifier.restart().await;
+        wait_until_it_answers(&rig, verifier).await;
+    }
+    let network = rig.network();
+    let committee = &network.genesis().committee;
+    let ask =
+        |peer| network.client().call(peer, &protocol::calls::verifier::CertifyCommittee, PATIENCE);
+    let shares = join_all(committee.verifiers.iter().map(|it| ask(&it.peer))).await;
+    assert!(shares.iter().flatten().flatten().count() >= committee.quorum(), "too few can sign");
+}
+
 #[tokio::test]
 async fn a_forged_or_stale_mark_stops_no_verifier() {
     let rig = three_nodes().start().await;

@@ -249,6 +249,16 @@ fn a_verifier_that_has_lost_its_journal_gives_no_tip_in_older_lanes() {
     assert_eq!(world.ledger.journal_of(key("verifier", 0).public()), Some(3));
 }
 
+/// See `journal/bug-liar-freezes-every-lane.md`.
+#[test]
+#[should_panic(expected = "one verifier has frozen the lane")]
+fn one_verifier_cannot_freeze_a_lane_by_claiming_a_lost_journal() {
+    let (mut world, lane) = unused_lane(3);
+    world.vote(0, Vote::Journal { id: 1, replaces: None });
+    world.vote(0, Vote::Journal { id: 2, replaces: Some(1) });
+    assert!(!world.ledger.lane(lane).unwrap().is_frozen, "one verifier has frozen the lane");
+}
+
 #[test]
 fn an_unused_lane_pays_rent_for_its_time_and_can_be_renewed_in_place() {
     let mut world = World::with_pads(3);

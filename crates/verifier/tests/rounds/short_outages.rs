@@ -65,6 +65,13 @@ fn an_outage_at_any_point_of_a_first_challenge_is_no_miss() {
     }
 }
 
+/// The next test is the same to the verifiers. See `journal/checking-the-limits.md`.
+#[test]
+#[should_panic(expected = "honest nodes lose their pass")]
+fn an_outage_that_spares_the_links_between_verifiers_costs_no_node_its_pass() {
+    assert!(misses_around(-200..1500, false).is_empty(), "honest nodes lose their pass");
+}
+
 #[test]
 fn nodes_that_are_all_late_together_get_no_yes() {
     let mut world = uneven();
