@@ -60,7 +60,7 @@ def doubts(net: Net) -> None:
 
 
 def leeway(net: Net) -> None:
-    """A verifier dies just as the catalogue goes back. Writes wait for it, but reads of unchanged keys may not."""
+    """A verifier dies just as the gateways reboot with an old catalogue. Writes wait for it, but reads of unchanged keys may not."""
     net.launch(**QUICK | dict(window_slots=20))
     changed, *unchanged = net.fill(12, lambda: 20_000)
 
@@ -71,7 +71,8 @@ def leeway(net: Net) -> None:
         time.sleep(10)
         copy = net.snapshot_catalogue()
         net.save(changed["key"], 20_000)
-        kill(net.rng.sample(net.verifiers, dead) + net.gateways)
+        kill(net.rng.sample(net.verifiers, dead))
+        net.lose_gateways()
         net.reset_catalogue(copy)
         return until(are_read, 60)
 

@@ -454,6 +454,15 @@ class Net:
                 replace(self.catalogue, source)
                 start(self.gateways)
 
+    def lose_gateways(self) -> None:
+        """Kills them as a reboot would, which also clears what they keep in their machines' memory."""
+        for gateway in self.gateways:
+            files = [path.resolve() for path in Path(f"/proc/{gateway.pid}/fd").iterdir()]
+            gateway.kill()
+            for path in files:
+                if path.match("/dev/shm/lanternvault-*"):
+                    path.unlink(missing_ok=True)
+
     def back_up_ledger(self):
         """Takes a backup at each verifier that is no older than the present state."""
         height = self.verifiers[0].metric("verifier_height")
