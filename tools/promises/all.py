@@ -24,7 +24,7 @@ RUNS = [(3, "soak"), (4, "repair"), (3, "names"), (3, "names --postgres"), (3, "
         (2, "smudges"), (3, "shorthanded"), (3, "shorthanded --postgres"), (3, "clone"), (4, "bulk"),
         (3, "inflight"), (3, "inflight --postgres"), (3, "inflight --verifiers 7"), (2, "relayed"), (2, "signers"), (2, "journals"), (2, "newcomers"),
         (4, "regions"), (2, "ahead"), (2, "folders"), (2, "shards"), (2, "future"), (2, "locks"), (2, "encryption"), (2, "keys"),
-        (2, "unconfirmed"), (2, "doubts"), (2, "leeway"), (2, "trickle"), (2, "restarts"), (2, "duplicates")]
+        (2, "unconfirmed"), (2, "doubts"), (2, "leeway"), (2, "mute"), (2, "trickle"), (2, "restarts"), (2, "duplicates")]
 LIMIT_S = 1800
 Job = namedtuple("Job", "cores title argv folder number")
 

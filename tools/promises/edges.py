@@ -87,6 +87,24 @@ def leeway(net: Net) -> None:
     net.settle()
 
 
+def mute(net: Net) -> None:
+    """A verifier lies in five ways, and confirms no lease. The gateways' machines and catalogue are lost during each."""
+    net.launch(**QUICK | dict(window_slots=20))
+    friend = net.rng.choice(net.nodes)
+    liar = net.corrupt("false-reports", [friend])
+    with steady_load(net):
+        for treachery in "false-reports", "withholds", "equivocates", "false-digests", "withholds-tips":
+            with net.harm(f"lie with `{treachery}`", [liar]):
+                net.run_as(liar, "turncoat", treachery, liar.home, friend.id)
+            time.sleep(10)
+            with net.harm("reboot", net.gateways):
+                net.lose_gateways()
+                net.reset_catalogue()
+                start(net.gateways)
+            resumes(net, 0, f"with `{treachery}` and a lost catalogue")
+    net.settle()
+
+
 def trickle(net: Net) -> None:
     """With `production`'s sizes, three reads of 4 MiB share 2 Mbit/s. None may be given up for being slow."""
     net.launch(nodes=4, regions=4, cuts=True, profile="production", insecure="true", rounds=1, max_pads=24)
@@ -138,4 +156,4 @@ def duplicates(net: Net) -> None:
         net.claim("deleted_stays_deleted", not wrong, f"of {len(kept)} keys these are wrong: {wrong}")
 
 
-SCENARIOS = [unconfirmed, doubts, leeway, trickle, restarts, duplicates]
+SCENARIOS = [unconfirmed, doubts, leeway, mute, trickle, restarts, duplicates]
