@@ -304,7 +304,7 @@ def relapse(net: Net) -> None:
     net.settle()
 
 
-def undo_fork(net: Net, latest: dict[Process, Path]) -> None:
+def undo_fork(net: Net, latest: dict[Process, Path], rebuild: bool = True) -> None:
     """The steps of docs/operations/deploy.md."""
     put_back(net, latest)
     start(net.verifiers)
@@ -314,11 +314,12 @@ def undo_fork(net: Net, latest: dict[Process, Path]) -> None:
             for process in net.processes:
                 for path in process.data / "log-mark.json", process.home / "secrets/witnesses.json":
                     path.unlink(missing_ok=True)
-            net.reset_catalogue()
+            if rebuild:
+                net.reset_catalogue()
             start(net.processes)
 
 
-def fork(net: Net) -> None:
+def fork(net: Net, rebuild: bool = True) -> None:
     """After an outage of everything, the verifiers and the catalogue return from snapshots before any node is up."""
     net.launch(**QUICK)
     with steady_load(net):
@@ -333,6 +334,8 @@ def fork(net: Net) -> None:
             with net.harm("roll back with no witness in reach", net.processes, blameless=True):
                 kill(net.processes)
                 latest = put_back(net, copies)
+                for verifier in [] if rebuild else net.verifiers:
+                    (verifier.home / "secrets/nodes.json").unlink()
                 with nodes_keep_everything(net):
                     net.reset_catalogue(catalogue)
                     start(net.verifiers + net.gateways)
@@ -341,10 +344,15 @@ def fork(net: Net) -> None:
                     start(net.nodes)
                     time.sleep(30)
                     net.note(f"these verifiers have stopped: {[it.name for it in net.verifiers if not it.alive()]}")
-                undo_fork(net, latest)
+                undo_fork(net, latest, rebuild)
             until_all_answer(net, "with the latest folders")
         until_saved(net, "with the latest folders")
     net.settle()
+
+
+def unwiped(net: Net) -> None:
+    """As `fork`, but the operators start the verifiers without the nodes, and keep the catalogue on the way back."""
+    fork(net, rebuild=False)
 
 
 def blink(net: Net) -> None:
@@ -374,4 +382,4 @@ def blink(net: Net) -> None:
     net.settle()
 
 
-SCENARIOS = [replay, pruned, rollback, relapse, fork, blink]
+SCENARIOS = [replay, pruned, rollback, relapse, fork, unwiped, blink]
