@@ -11,5 +11,12 @@ If the log contradicts the checkpoint of f+1 peers, the verifier exits. We rejec
 
 **The cost.** A start opens the log twice, which has not been timed. No format changes.
 
-**What remains.** A checkpoint beyond the end of the log cannot be compared with it. It is still believed if f+1 peers vouch for it, so all verifiers must be stopped first, as the guide says.
+## Peers that are left running on the fork
+
+A checkpoint beyond the end of the log cannot be compared with it, and was believed if f+1 peers offered it. The verifier now asks them which block it descends from at the height of its own watermark, and exits if f+1 name one that its log contradicts.
+Peers answer from their logs, and not from a confirmed state, which might need the asking verifier's vote.
+
+The test is `a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork`. Fetching a checkpoint costs one more call, and opens the log f+1 more times.
+
+**What remains.** Peers cannot tell if they run release 0.2, or have deleted that block, or have passed a handover that began a new chain. Their checkpoint is then believed, since a verifier that was long away has no other way back. So all verifiers must still be stopped first, as the guide says.
 It is also believed if an earlier build has already made it the local backup. Such a verifier needs its `data_dir` emptied, `secrets_dir/backup` removed, and its last backup restored if it has one.

@@ -13,4 +13,21 @@ We rejected a timeout, which only postpones the fork, and waiting for every node
 
 **The cost.** After an outage of the verifiers, the network stays down while over a third of its nodes are, until the operators step in. Any start takes 3 s longer if a node is silent.
 
-**What remains.** If two thirds of the nodes are rolled back too, and the other witnesses are away, the verifiers still fork.
+## Nodes that were long dead
+
+Another tester, also a model, showed that this cost too much. Three of eight nodes had died and been repaired, and a restart of three verifiers then kept the network down.
+
+Each verifier now keeps, in `secrets_dir/away.json`, the nodes that its ledger has found silent for a window. Two thirds of the others are enough, if they are a quarter of all. We rejected reading this from the checkpoint, which may be lost or old.
+The test is `verifiers_that_restart_wait_for_no_node_that_was_away_already`. The cost is that a node which was away at the snapshot, and witnessed later blocks, is not waited for.
+
+## What remains
+
+Take any set of nodes that is out of reach when the verifiers start.
+
+| run | what happened | what is promised |
+|---|---|---|
+| 1 | Everything stopped at time T, and those nodes stayed dead | The verifiers resume |
+| 2 | Everything ran on after T. All but those nodes were then put back to T | The verifiers answer nothing |
+
+Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes, and wait otherwise.
+`verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last` and `verifiers_resume_although_most_nodes_died_with_them` show the two sides, and are expected to fail.

@@ -11,3 +11,13 @@
 **The tests.** `gateway_faults::a_gateway_is_not_ready_while_the_ledger_is_halted`, `leases::a_gateway_is_not_ready_while_the_verifiers_answer_it_but_not_each_other` and `gateways::a_gateway_is_not_ready_once_postgres_has_stopped`.
 
 **The cost.** One more question a slot for a gateway that is alone. In a halt no gateway is ready, so a load balancer must pass requests on even then, or it stops the reads that would succeed.
+
+## The first slots of a halt
+
+The same check then showed 200 for up to six slots into a halt, since the answer rested on what the verifiers had said before the probe came.
+
+A yes now waits until 2f+1 verifiers have answered a question that began after the probe, and f+1 have confirmed the lease as current. A no comes no sooner than before. We rejected a short timeout, with which one slow moment would take every gateway out of the balancer.
+
+The test is `a_gateway_is_not_ready_from_the_moment_that_too_many_verifiers_have_died`. A probe now takes a round trip to the verifiers, and at the start of a halt it hangs for up to six slots. Probes share their questions, of which there are at most 50 a second.
+
+Verifiers that all answer the gateway, and not each other, still count as in step for 3 s.

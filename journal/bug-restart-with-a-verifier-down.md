@@ -18,7 +18,7 @@ The set only grows during a grant, so an old copy of the catalogue shows part of
 **Reads.** Only a write can make a predecessor's answers stale, so a successor that has read everything back serves reads while it waits.
 There is one exception. An entry that it read back may be unknown to the predecessor, so a client could see the new version and then the old. Those keys stay in doubt until the wait is over.
 
-**What remains.** If the verifier fails within about 5 s of the site, or the catalogue is lost too, writes still wait until it returns, or for 315 slots. That run cannot be told from [one in which a write would make answers stale](bug-long-halt-stops-reads.md).
+**What remains.** If the verifier fails within about 5 s of the site, writes still wait until it returns, or for 315 slots. A lost catalogue was [dealt with later](bug-lost-catalogue-and-a-dead-verifier.md). The first run cannot be told from [one in which a write would make answers stale](bug-long-halt-stops-reads.md).
 
 **A wrong guess.** At first the 2f+1 had to answer only at the start of the 4 s. When all verifiers were killed in turn, the first was then no longer heeded, and an existing test of reads in a halt failed.
 

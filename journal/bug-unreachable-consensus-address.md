@@ -1,12 +1,13 @@
-# A verifier is seated at a consensus address that nobody can reach
+# A verifier was seated at a consensus address that nobody could reach
 
-**This bug is open.** An independent tester, a model, replaced two verifiers and gave each a closed port. Both worked, since they dialled the founders. When one founder failed, the ledger halted until it returned.
+**Found by** an independent tester, a model, who replaced two verifiers and gave each a closed port. Both worked, since they dialled the founders. When one founder failed, the ledger halted until it returned.
 
-**The cause.** `treasury replace-verifier` checks only the address for calls.
+**The cause.** `treasury replace-verifier` checked only the address for calls.
 
-**What we tried.** The newcomer kept its consensus port open while it waited, and the command refused an address that took no connection.
-Our wrong guess was that the treasury can reach that port. The guide opens it only to the other verifiers, so the check would have refused a correct deployment, and we took it back.
+**A wrong guess.** At first the command tried the port itself. The guide opens it only to the other verifiers, so that would have refused a correct deployment.
 
-**The fix left to try** keeps the open port, and has the command ask the verifiers to dial it. That needs a new call, which only the treasury may make.
+**The fix.** A newcomer keeps its consensus port open while it waits, and the command asks the verifiers to connect to it. Only the treasury may ask that. The command refuses if f+1 cannot connect, so a liar cannot hold up its own replacement.
 
-**The test** is `a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named`, which is expected to fail.
+**The test** is `a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named`.
+
+**The cost** is one new call. Verifiers of earlier releases do not know it, and so raise no objection. The check shows only that something listens there, so the port of another program passes it. A verifier that is already seated at a wrong address must be replaced.

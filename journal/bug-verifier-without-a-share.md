@@ -9,4 +9,6 @@ We rejected a new metric, since the alerts that operators have installed would n
 
 **The test** is `a_verifier_that_has_lost_its_share_does_not_report_that_it_is_level`.
 
-**The cost** is none. `status` still does not warn of a verifier that runs without a share.
+`status` warns of it too, since it is the treasury that must replace the verifier. The ledger does not record shares, so `status` asks each verifier.
+
+**The cost** is that one call to each verifier.
