@@ -12,6 +12,8 @@ mod renewals;
 mod seals;
 #[path = "store/unread.rs"]
 mod unread;
+#[path = "store/uploads.rs"]
+mod uploads;
 
 use std::path::Path;
 use std::sync::Arc;

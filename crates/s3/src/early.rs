@@ -128,7 +128,12 @@ fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
     let xml = response.body().bytes().unwrap_or_default();
     let document = xml.strip_prefix(DECLARATION).unwrap_or(&xml);
     let document = xml.slice_ref(document.strip_suffix(b"</Error>").unwrap_or(document));
-    let failure = (!response.status().is_success()).then_some(async {
+    let has_failed = !response.status().is_success();
+    if has_failed {
+        // Most clients report only the broken connection.
+        tracing::warn!(error = %document.escape_ascii(), "a call failed after its early status");
+    }
+    let failure = has_failed.then_some(async {
         sleep(FLUSH_PAUSE).await;
         Err(io::Error::other("the call failed after its status was sent"))
     });

@@ -435,7 +435,8 @@ impl Writes {
         queued.iter_mut().for_each(|it| it.begin_waiting(Instant::now()));
         let saved = async {
             let (tenant, is_part) = (&name.bucket.tenant, part.is_some());
-            let is_patient = queued.as_ref().is_some_and(|it| it.is_patient);
+            // Only a put has passed admission, and so can have been found to be part of a flood.
+            let is_patient = queued.as_ref().is_none_or(|it| it.is_patient);
             let sha256 = content.sha256();
             let mut modified_ms = saved_ms;
             // A later date would have `sync` skip an edit that was made during the upload.
