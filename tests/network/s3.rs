@@ -186,9 +186,19 @@ async fn a_write_rests_on_no_tags_lock_or_bucket_that_has_changed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "NoSuchUpload")]
 async fn an_acknowledged_part_outlives_the_catalogue() {
-    let rig = three_nodes().start().await;
+    a_part_outlives_the_catalogue_and_the_data_dir(Setup { postgres: true, ..three_nodes() }).await;
+}
+
+/// With no `shared_dir`, the spool is in `data_dir`.
+#[tokio::test]
+#[should_panic(expected = "NoSuchUpload")]
+async fn an_acknowledged_part_outlives_the_disk_of_the_spool() {
+    a_part_outlives_the_catalogue_and_the_data_dir(three_nodes()).await;
+}
+
+async fn a_part_outlives_the_catalogue_and_the_data_dir(setup: Setup) {
+    let rig = setup.start().await;
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     let begun = s3api(&rig, "create-multipart-upload", &["--key=key"]).await;
     let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());

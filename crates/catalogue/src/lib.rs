@@ -51,6 +51,7 @@ mod tally;
 mod terms;
 #[cfg(test)]
 mod tests;
+mod upload_notes;
 mod uploads;
 mod versions;
 mod vouching;
@@ -90,6 +91,7 @@ pub use self::renewals::{Reservation, Tried};
 pub use self::review::Reviewed;
 pub use self::runs::{Newcomer, Reach, Run, RunId};
 pub use self::settings::{SettingsChange, SettingsEntry};
+pub use self::upload_notes::UploadNote;
 pub use self::uploads::{Added, Part, Plan, Spooled};
 pub use self::versions::{Term, Version};
 pub use self::witness::Witness;

@@ -50,6 +50,7 @@ pub struct Part {
     /// Its ETag. For an encrypted part, that is no MD5.
     pub md5: [u8; 16],
     pub checksum: Option<Checksum>,
+    /// Later than that of any part that it has replaced, whatever the clocks do.
     pub modified_ms: i64,
     #[serde(deserialize_with = "unless_absent")]
     pub encryption: Option<EncryptedPart>,
@@ -68,6 +69,7 @@ pub struct Spooled {
 pub enum Added {
     Done {
         replaced: Option<Spooled>,
+        modified_ms: i64,
     },
     /// A completion that is in flight has the same plaintext, from another sending.
     Needless,
@@ -86,9 +88,7 @@ impl Catalogue {
     pub async fn add_upload(&self, name: Name, plan: Plan) -> Result<Serial> {
         let write = move |db: Db| {
             let id = serials::next(db)?;
-            let bucket = buckets::id_or_new(db, &name.bucket, now_ms())?;
-            let row = (id.0, bucket, name.key.as_bytes(), now_ms(), encoded(&plan));
-            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5, 0, 0)", row).map(|_| id)
+            insert(db, id, &name, now_ms(), &plan).map(|()| id)
         };
         self.db.write(write).await
     }
@@ -104,8 +104,7 @@ impl Catalogue {
 
     /// Notes that an upload copies a part from this version, as the newest of its own key.
     pub async fn note_basis(&self, upload: Serial, version: Serial) -> Result<()> {
-        let sql = "UPDATE uploads SET basis = ?2 WHERE id = ?1 AND (basis = 0 OR basis > ?2)";
-        self.db.write(move |db| run(db, sql, (upload.0, version.0))).await
+        self.db.write(move |db| lower_basis(db, upload, version)).await
     }
 
     pub async fn basis_of(&self, upload: Serial) -> Result<Option<Basis>> {
@@ -115,33 +114,7 @@ impl Catalogue {
     }
 
     pub async fn add_part(&self, part: Part, file: Spooled) -> Result<Added> {
-        let Spooled { part: id @ PartId { upload, number, .. }, sending } = file;
-        let write = move |db: Db| {
-            let replaced = held_part(db, upload, number)?;
-            let old = replaced.map(|old| old.part);
-            if part.encryption.is_some()
-                && is_being_completed(db, upload)?
-                && has_etag(db, id, part.md5)?
-            {
-                return Ok(Added::Needless);
-            }
-            // A completion pins the other parts, and so needs no protection for them.
-            if old.is_some_and(|old| old != id && is_early(&old)) && is_being_completed(db, upload)?
-            {
-                return Ok(Added::BeingCompleted);
-            }
-            let spooled = spooled_bytes(db, id)? - old.map_or(Ok(0), |it| spooled_bytes(db, it))?;
-            let total =
-                id.size_bytes.cast_signed() - old.map_or(0, |it| it.size_bytes.cast_signed());
-            if !changes(db, GROW, (spooled, total, upload.0))? {
-                return Ok(Added::NoSuchUpload);
-            }
-            let sql = "INSERT INTO parts VALUES (?1, ?2, ?3, ?4)
-                       ON CONFLICT (upload, number) DO UPDATE SET part = ?3, sending = ?4";
-            run(db, sql, (upload.0, number, encoded(&part), sending))?;
-            Ok(Added::Done { replaced })
-        };
-        self.db.write(write).await
+        self.db.write(move |db| add_part(db, part.clone(), file)).await
     }
 
     /// The file that a part came in, unless other bytes have replaced it. A saved part's is removed.
@@ -221,6 +194,43 @@ impl Catalogue {
     }
 }
 
+pub(crate) fn insert(db: Db, id: Serial, name: &Name, started_ms: i64, plan: &Plan) -> Result<()> {
+    let bucket = buckets::id_or_new(db, &name.bucket, started_ms)?;
+    let sql = "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5, 0, 0) ON CONFLICT DO NOTHING";
+    run(db, sql, (id.0, bucket, name.key.as_bytes(), started_ms, encoded(plan)))
+}
+
+pub(crate) fn lower_basis(db: Db, upload: Serial, version: Serial) -> Result<()> {
+    let sql = "UPDATE uploads SET basis = ?2 WHERE id = ?1 AND (basis = 0 OR basis > ?2)";
+    run(db, sql, (upload.0, version.0))
+}
+
+pub(crate) fn add_part(db: Db, mut part: Part, file: Spooled) -> Result<Added> {
+    let Spooled { part: id @ PartId { upload, number, .. }, sending } = file;
+    let (replaced, before) = (held_part(db, upload, number)?, held(db, id)?);
+    let old = replaced.map(|old| old.part);
+    if part.encryption.is_some()
+        && is_being_completed(db, upload)?
+        && before.as_ref().is_some_and(|held| held.md5 == part.md5)
+    {
+        return Ok(Added::Needless);
+    }
+    // A completion pins the other parts, and so needs no protection for them.
+    if old.is_some_and(|old| old != id && is_early(&old)) && is_being_completed(db, upload)? {
+        return Ok(Added::BeingCompleted);
+    }
+    let spooled = spooled_bytes(db, id)? - old.map_or(Ok(0), |it| spooled_bytes(db, it))?;
+    let total = id.size_bytes.cast_signed() - old.map_or(0, |it| it.size_bytes.cast_signed());
+    if !changes(db, GROW, (spooled, total, upload.0))? {
+        return Ok(Added::NoSuchUpload);
+    }
+    part.modified_ms = part.modified_ms.max(before.map_or(0, |held| held.modified_ms + 1));
+    let sql = "INSERT INTO parts VALUES (?1, ?2, ?3, ?4)
+               ON CONFLICT (upload, number) DO UPDATE SET part = ?3, sending = ?4";
+    run(db, sql, (upload.0, number, encoded(&part), sending))?;
+    Ok(Added::Done { replaced, modified_ms: part.modified_ms })
+}
+
 fn parts_of(db: Db, id: Serial) -> Result<BTreeMap<i32, Part>> {
     let sql = "SELECT number, part FROM parts WHERE upload = ?1";
     Ok(all(db, sql, (id.0,), |row| Ok((row.get(0)?, row.decode(1)?)))?.into_iter().collect())
@@ -235,11 +245,9 @@ pub(crate) fn holds_all(db: Db, parts: &[PartId]) -> Result<bool> {
         .all(|id| held.get(&id.number).is_some_and(|it| it.id(upload, id.number) == *id)))
 }
 
-/// Whether the part that is held under this one's number has this ETag.
-fn has_etag(db: Db, id: PartId, etag: [u8; 16]) -> Result<bool> {
-    let sql = "SELECT part FROM parts WHERE upload = ?1 AND number = ?2";
-    let held: Option<Part> = decoded(db, sql, (id.upload.0, id.number))?;
-    Ok(held.is_some_and(|held| held.md5 == etag))
+/// The part that is held under this one's number.
+pub(crate) fn held(db: Db, id: PartId) -> Result<Option<Part>> {
+    decoded(db, "SELECT part FROM parts WHERE upload = ?1 AND number = ?2", (id.upload.0, id.number))
 }
 
 pub(crate) fn is_open(db: Db, id: Serial) -> Result<bool> {

@@ -59,7 +59,7 @@ pub fn free_bytes(folder: &Path) -> io::Result<u64> {
 }
 
 /// Creates a folder and any missing parents, so that they outlast a power cut.
-pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
+pub fn create_folder(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         return Ok(());
     }

@@ -22,7 +22,7 @@ pub use blocking::{blocking, is_simulated, simulate_blocking};
 pub use cache::Cache;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;
-pub use files::{FileError, free_bytes, rename_durably, write_atomically};
+pub use files::{FileError, create_folder, free_bytes, rename_durably, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;

@@ -186,6 +186,8 @@ pub enum CatchUpError {
     Submit(#[from] SubmitError),
     #[error("{0} sectors of a gateway that has died cannot be read yet")]
     Unreadable(usize),
+    #[error("the folder `uploads` cannot be read: {0}")]
+    Uploads(io::Error),
     #[error(transparent)]
     Interrupted(#[from] Interrupted),
     #[error(transparent)]

@@ -25,6 +25,7 @@ mod retention;
 mod s3_error;
 mod serve;
 mod statements;
+mod upload_notes;
 mod writes;
 
 use std::io;

@@ -34,6 +34,7 @@ use crate::context::{ASK_TIMEOUT, Handles, Options};
 use crate::failure::CatchUpError;
 use crate::leadership::Leadership;
 use crate::statements::StatementFile;
+use crate::upload_notes::UploadNotes;
 
 const LOOKS_PER_TICK: u32 = 8;
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -69,6 +70,7 @@ pub(crate) struct Recovery {
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     saves: Saves,
+    upload_notes: UploadNotes,
 }
 
 impl Recovery {
@@ -94,6 +96,7 @@ impl Recovery {
                 .map_or(until_repair, |after| after.min(until_repair)),
             floor: Mutex::default(),
             saves: Saves::default(),
+            upload_notes: UploadNotes::under(&options.shared_dir),
         }
     }
 
@@ -122,7 +125,8 @@ impl Recovery {
             );
             self.catalogue.accept_gaps().await?;
         }
-        Ok(self.catalogue.forget_runs(retired).await?)
+        self.catalogue.forget_runs(retired).await?;
+        self.upload_notes.restore(&self.catalogue).await
     }
 
     /// Gives the last statement, once it has the doubts that this start calls for.

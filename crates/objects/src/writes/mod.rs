@@ -42,6 +42,7 @@ use crate::context::{Handles, Options};
 use crate::failure::Failure;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
+use crate::upload_notes::UploadNotes;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Long enough to take over from a gateway that has died, and shorter than any client's patience.
@@ -183,6 +184,7 @@ pub struct Writes {
     company: Company,
     part_backlog: PartBacklog,
     spool: Spool,
+    upload_notes: UploadNotes,
     is_read_only: bool,
 }
 
@@ -210,6 +212,7 @@ impl Writes {
             company: Company::default(),
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
+            upload_notes: UploadNotes::under(&options.shared_dir),
             is_read_only: options.read_only,
         })
     }
@@ -457,7 +460,7 @@ impl Writes {
         };
         let outcome = saved.await;
         match (&outcome, upload) {
-            (Ok(_), Some(upload)) => self.spool.remove_upload(upload).await,
+            (Ok(_), Some(upload)) => self.remove_upload(upload).await,
             (Ok(_), None) => {}
             (Err(failure), _) => {
                 if let (Failure::Busy, Some(queued)) = (failure, queued) {

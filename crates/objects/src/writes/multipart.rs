@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use catalogue::{Added, Part, Plan};
+use catalogue::{Added, Part, Plan, UploadNote};
 use metadata::names::{Name, Serial};
 use metadata::{Kind, PartId, is_early, now_ms};
 use protocol::SectorId;
@@ -37,7 +37,18 @@ impl Writes {
         if aborts + uploads >= allowed.saturating_add(SPARE_ABORTS) {
             return Err(Failure::TooLittleCredit);
         }
-        Ok(self.catalogue.add_upload(name, plan).await?)
+        let upload = self.catalogue.add_upload(name, plan).await?;
+        self.keep_notes(upload).await.map(|()| upload)
+    }
+
+    async fn keep_notes(&self, upload: Serial) -> Result<(), Failure> {
+        self.upload_notes.keep(upload, self.catalogue.upload_notes(upload).await?).await;
+        Ok(())
+    }
+
+    pub(super) async fn remove_upload(&self, upload: Serial) {
+        self.upload_notes.remove_upload(upload).await;
+        self.spool.remove_upload(upload).await;
     }
 
     /// For a new upload's plan: none of its parts will be in a sector before this.
@@ -97,9 +108,16 @@ impl Writes {
     /// The file is durable before the catalogue names it. Says whether this sending was needed.
     async fn keep_part(&self, id: PartId, part: Part, body: Staged) -> Result<bool, Failure> {
         let (file, _room) = self.spool.keep(body, id).await?;
-        match self.catalogue.add_part(part, file).await? {
-            Added::Done { replaced: None } => {}
-            Added::Done { replaced: Some(replaced) } => self.spool.remove_part(replaced).await,
+        match self.catalogue.add_part(part.clone(), file).await? {
+            Added::Done { replaced, modified_ms } => {
+                let part = Box::new(Part { modified_ms, ..part });
+                let note = UploadNote::Part { number: id.number, sending: file.sending, part };
+                self.upload_notes.keep(id.upload, vec![note]).await;
+                if let Some(replaced) = replaced {
+                    self.upload_notes.remove_part(replaced).await;
+                    self.spool.remove_part(replaced).await;
+                }
+            }
             Added::Needless => {
                 self.spool.remove_part(file).await;
                 return Ok(false);
@@ -109,7 +127,7 @@ impl Writes {
                 return Err(Failure::BeingCompleted);
             }
             Added::NoSuchUpload => {
-                self.spool.remove_upload(id.upload).await;
+                self.remove_upload(id.upload).await;
                 return Err(Failure::NoSuchUpload);
             }
         }
@@ -148,18 +166,24 @@ impl Writes {
         }
     }
 
-    /// Ends uploads that were abandoned, and removes the parts that a crash left without one.
+    /// Ends uploads that were abandoned, removes the parts that a crash left without one, and writes
+    /// the notes that a crash or an earlier release did not.
     pub(crate) async fn sweep_uploads(&self) -> Result<(), Failure> {
         // Folders are listed first, so that a new upload is never taken for one that is over.
-        let folders = self.spool.uploads().await?;
+        let folders = [self.spool.uploads().await?, self.upload_notes.uploads().await?].concat();
         let live = self.catalogue.expire_uploads(now_ms() - UPLOAD_LIFE_MS).await?;
         for upload in folders.into_iter().filter(|upload| live.binary_search(upload).is_err()) {
-            self.spool.remove_upload(upload).await;
+            self.remove_upload(upload).await;
+        }
+        for upload in live {
+            self.keep_notes(upload).await?;
         }
         Ok(self.catalogue.forget_saved_parts().await?)
     }
 
     pub async fn note_basis(&self, upload: Serial, version: Serial) -> Result<(), Failure> {
-        Ok(self.catalogue.note_basis(upload, version).await?)
+        self.catalogue.note_basis(upload, version).await?;
+        self.upload_notes.keep(upload, vec![UploadNote::Basis(version)]).await;
+        Ok(())
     }
 }

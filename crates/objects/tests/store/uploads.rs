@@ -1,5 +1,7 @@
 //! Multipart uploads.
 
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use archive::planner::MAX_WAIT_FOR_PADS;
@@ -56,4 +58,66 @@ async fn the_completion_of_a_small_upload_waits_for_pads() {
         assert_eq!(contents(store, &["file"]).await.0, [Some(b"some bytes".to_vec())]);
     })
     .await;
+}
+
+fn shell(folder: &Path, script: &str) {
+    assert!(Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_empty_or_an_old_catalogue_gets_the_last_sending_of_each_part() {
+    for last in ["empty", "old"] {
+        let (standin, folder) = start(3).await;
+        // With so high a number, it is saved at once and leaves the spool.
+        let (data_dir, early) = (folder.path().join("lost"), [7; 2000]);
+        let upload = run(&standin, &folder.path().join("old"), async |store| {
+            write(store, "", Kind::Bucket, None).await;
+            let upload = begin(store).await;
+            send(store, (upload, 1), b"first").await;
+            upload
+        })
+        .await;
+        shell(folder.path(), "mkdir lost empty; cp -r old/spool old/uploads lost");
+        run(&standin, &data_dir, async |store| {
+            send(store, (upload, 1), b"last").await;
+            send(store, (upload, 10_000), &early).await;
+            while data_dir.join(format!("spool/{upload}")).read_dir().unwrap().count() > 1 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        })
+        .await;
+        shell(folder.path(), &format!("cp -r lost/spool lost/uploads {last}"));
+        run(&standin, &folder.path().join(last), async |store| {
+            assert_eq!(store.reads.parts(upload).await.unwrap().len(), 2);
+            complete(store, upload).await.unwrap();
+            assert!(contents(store, &["file"]).await.0 == [Some([&b"last"[..], &early].concat())]);
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn notes_that_were_left_behind_revive_no_upload_that_is_over() {
+    let (standin, folder) = start(3).await;
+    let data_dir = folder.path().join("gateway");
+    let uploads = run(&standin, &data_dir, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let [completed, aborted, open] = [begin(store).await, begin(store).await, begin(store).await];
+        send(store, (completed, 1), b"some bytes").await;
+        shell(&data_dir, "cp -r uploads stale");
+        complete(store, completed).await.unwrap();
+        store.writes.abort_upload("lab", aborted, &Authority::default()).await.unwrap();
+        [(completed, false), (aborted, false), (open, true)]
+    })
+    .await;
+    for data_dir in [data_dir, folder.path().join("rebuilt")] {
+        std::fs::create_dir_all(&data_dir).unwrap();
+        shell(&data_dir, "cp -rT ../gateway/stale uploads");
+        run(&standin, &data_dir, async |store| {
+            for (upload, is_open) in uploads {
+                assert_eq!(store.reads.upload(&name(), upload).await.unwrap().is_some(), is_open);
+            }
+        })
+        .await;
+    }
 }
