@@ -32,6 +32,8 @@ pub(crate) struct Continuity {
     link: Link,
     identity: Identity,
     commits: i64,
+    /// PostgreSQL can finish a commit and then report that it was cancelled. Only the count tells.
+    pub(crate) is_in_doubt: bool,
 }
 
 #[derive(Clone)]
@@ -59,13 +61,13 @@ struct Peer {
 
 impl Continuity {
     pub(crate) fn begin(link: Link, db: Db) -> Result<Self> {
-        Ok(Self { link, identity: Identity::of(db)?, commits: 0 })
+        Ok(Self { link, identity: Identity::of(db)?, commits: 0, is_in_doubt: false })
     }
 
     /// Commits the open transaction, and counts it.
     pub(crate) fn commit(&mut self, db: Db, ours: RunId) -> Result<()> {
         run(db, "UPDATE runs SET commits = ?2 WHERE id = ?1", (ours.0, self.commits + 1))?;
-        db.commit().inspect(|()| self.commits += 1)
+        db.commit().inspect(|()| self.commits += 1).inspect_err(|_| self.is_in_doubt = true)
     }
 
     /// A new connection for the writer. It fails with [`CatalogueError::Unreachable`] if it is worth
@@ -94,7 +96,7 @@ impl Continuity {
         } else if found.server != self.identity.server {
             return Err(CatalogueError::new("it may have been replaced"));
         }
-        self.identity = found;
+        (self.identity, self.is_in_doubt) = (found, false);
         Ok(Box::new(db))
     }
 

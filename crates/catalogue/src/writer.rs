@@ -1,6 +1,6 @@
 //! A gateway's one writer, which syncs once for all the writes that arrived during the last sync.
 //!
-//! If it loses its connection, it makes [another](super::continuity), learns whether its last
+//! If a commit or its connection fails, it [connects again](super::continuity), learns whether its last
 //! transaction was committed, and otherwise runs it again. So a write that fails was not made.
 
 use std::any::Any;
@@ -92,7 +92,7 @@ impl Writer {
             let mut jobs = vec![first];
             let mut committed = self.transact(&mut jobs);
             let deadline = Instant::now() + OUTAGE_PATIENCE;
-            while self.db.is_broken() {
+            while self.db.is_broken() || self.continuity.as_ref().is_some_and(|it| it.is_in_doubt) {
                 match self.reconnect(deadline) {
                     Ok(true) => committed = Ok(()),
                     Ok(false) if Instant::now() < deadline => committed = self.transact(&mut jobs),

@@ -88,16 +88,23 @@ async fn nor_is_a_standby_that_has_been_promoted() {
 }
 
 /// Passes bytes on, but hangs up in place of the first message with `COMMIT` once it is `armed`.
+/// Given a `substitute`, it sends that in place of the server's word that the commit is done.
 async fn relay(
     mut from: impl AsyncReadExt + Unpin,
     mut to: impl AsyncWriteExt + Unpin,
     armed: &AtomicBool,
+    substitute: Option<&[u8]>,
 ) {
+    const DONE: &[u8] = b"C\0\0\0\x0bCOMMIT\0";
     let mut bytes = Vec::with_capacity(1 << 16);
     while from.read_buf(&mut bytes).await.is_ok_and(|count| count > 0) {
         let is_commit = bytes.windows(7).any(|word| word == b"COMMIT\0");
-        if (is_commit && armed.swap(false, Ordering::SeqCst)) || to.write_all(&bytes).await.is_err()
-        {
+        if is_commit && armed.swap(false, Ordering::SeqCst) {
+            let Some(substitute) = substitute else { return };
+            let at = bytes.windows(DONE.len()).position(|it| it == DONE).unwrap();
+            bytes.splice(at..at + DONE.len(), substitute.iter().copied());
+        }
+        if to.write_all(&bytes).await.is_err() {
             return;
         }
         bytes.clear();
@@ -106,6 +113,16 @@ async fn relay(
 
 #[tokio::test]
 async fn a_write_is_made_once_whether_its_commit_or_the_answer_is_lost() {
+    assert_each_write_is_made_once(&[0, 1], None).await;
+}
+
+#[tokio::test]
+async fn a_commit_that_is_made_and_then_reported_as_cancelled_is_a_success() {
+    assert_each_write_is_made_once(&[1], Some(b"E\0\0\0\x25SERROR\0VERROR\0C57014\0Mcanceling\0\0")).await;
+}
+
+/// Harms one commit in each of these directions: 0 is to the server, and 1 is from it.
+async fn assert_each_write_is_made_once(directions: &[usize], substitute: Option<&'static [u8]>) {
     let (server, folder) = (Postgres::start(), tempfile::tempdir().unwrap());
     let socket = server.data_dir().with_file_name(".s.PGSQL.5432");
     let listener = UnixListener::bind(folder.path().join(socket.file_name().unwrap())).unwrap();
@@ -115,8 +132,8 @@ async fn a_write_is_made_once_whether_its_commit_or_the_answer_is_lost() {
             let (up, down) =
                 (client.into_split(), UnixStream::connect(&socket).await.unwrap().into_split());
             let both = [
-                Box::pin(relay(up.0, down.1, &armed[0])),
-                Box::pin(relay(down.0, up.1, &armed[1])),
+                Box::pin(relay(up.0, down.1, &armed[0], None)),
+                Box::pin(relay(down.0, up.1, &armed[1], substitute)),
             ];
             tokio::spawn(async { drop(futures::future::select_all(both).await) });
         }
@@ -124,7 +141,7 @@ async fn a_write_is_made_once_whether_its_commit_or_the_answer_is_lost() {
     let url = format!("postgresql:///postgres?user=gateway&host={}", folder.path().display());
     let (catalogue, _) = join(&Site::Postgres(Link { url, ca_file: None }), "here").await;
     let add = |db: Db| db.batch("UPDATE head SET sweep_from = sweep_from + 1");
-    for (count, direction) in (1..).zip(armed) {
+    for (count, direction) in (1..).zip(directions.iter().map(|it| &armed[*it])) {
         direction.store(true, Ordering::SeqCst);
         catalogue.db.write(add).await.unwrap();
         assert!(!direction.load(Ordering::SeqCst), "the connection was not cut");
