@@ -208,7 +208,6 @@ async fn a_part_outlives_the_catalogue_and_the_data_dir(setup: Setup) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the resend is refused")]
 async fn a_resend_needs_only_the_credit_for_a_copy() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(100_000));
     rig.save("file", &bytes).await;

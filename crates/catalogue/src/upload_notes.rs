@@ -88,7 +88,8 @@ fn take_in(db: Db, id: Serial, note: &UploadNote) -> Result<()> {
         UploadNote::Basis(version) => uploads::lower_basis(db, id, *version),
         UploadNote::Part { number, sending, part } => {
             let file = Spooled { part: part.id(id, *number), sending: *sending };
-            if uploads::held(db, file.part)?.is_none_or(|held| held.modified_ms < part.modified_ms) {
+            if uploads::held(db, file.part)?.is_none_or(|held| held.modified_ms < part.modified_ms)
+            {
                 uploads::add_part(db, (**part).clone(), file)?;
             }
             Ok(())

@@ -247,7 +247,11 @@ pub(crate) fn holds_all(db: Db, parts: &[PartId]) -> Result<bool> {
 
 /// The part that is held under this one's number.
 pub(crate) fn held(db: Db, id: PartId) -> Result<Option<Part>> {
-    decoded(db, "SELECT part FROM parts WHERE upload = ?1 AND number = ?2", (id.upload.0, id.number))
+    decoded(
+        db,
+        "SELECT part FROM parts WHERE upload = ?1 AND number = ?2",
+        (id.upload.0, id.number),
+    )
 }
 
 pub(crate) fn is_open(db: Db, id: Serial) -> Result<bool> {

@@ -118,7 +118,11 @@ async fn a_write_is_made_once_whether_its_commit_or_the_answer_is_lost() {
 
 #[tokio::test]
 async fn a_commit_that_is_made_and_then_reported_as_cancelled_is_a_success() {
-    assert_each_write_is_made_once(&[1], Some(b"E\0\0\0\x25SERROR\0VERROR\0C57014\0Mcanceling\0\0")).await;
+    assert_each_write_is_made_once(
+        &[1],
+        Some(b"E\0\0\0\x25SERROR\0VERROR\0C57014\0Mcanceling\0\0"),
+    )
+    .await;
 }
 
 /// Harms one commit in each of these directions: 0 is to the server, and 1 is from it.

@@ -584,6 +584,7 @@ impl Writes {
         if !self.accounts.can_pay(tenant, size_bytes).await?
             && !is_in_flight
             && !self.catalogue.is_being_written(name).await?
+            && !Box::pin(self.may_be_resent(name, size_bytes, authority)).await?
         {
             return Err(Failure::TooLittleCredit);
         }

@@ -66,13 +66,11 @@ impl Writes {
     ) -> Result<Staging, Failure> {
         let tenant = &name.bucket.tenant;
         let other_bytes = self.catalogue.size_of_other_parts(upload, number).await?;
-        if !self.accounts.can_pay(tenant, other_bytes.saturating_add(size_bytes)).await? {
-            // A file that is sent again may turn out to cost only as much as a copy.
-            let may_be_resent =
-                self.recent_version(name).await.is_some_and(|it| it.file().is_some());
-            if !may_be_resent || !self.accounts.can_pay(tenant, size_bytes).await? {
-                return Err(Failure::TooLittleCredit);
-            }
+        let total_bytes = other_bytes.saturating_add(size_bytes);
+        if !self.accounts.can_pay(tenant, total_bytes).await?
+            && !self.may_be_resent(name, total_bytes, authority).await?
+        {
+            return Err(Failure::TooLittleCredit);
         }
         let (_, kept_bytes) = self.catalogue.unfinished(tenant.clone()).await?;
         self.spool.stage_part(Sender { tenant, authority }, size_bytes, kept_bytes).await

@@ -10,6 +10,7 @@ use futures::{Stream, TryStreamExt};
 use metadata::names::{Name, Serial};
 use metadata::{PartId, now_ms};
 use protocol::Receipt;
+use tenants::Authority;
 use tokio::time::timeout;
 
 use super::Writes;
@@ -127,7 +128,22 @@ impl Writes {
         saved.any(|saved| saved.checksum == part.blake3)
     }
 
-    pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
+    /// Whether so many bytes could be of a file that is sent again, and so cost no more than a copy.
+    /// Its turn decides that. The answer must not tell a write-only key a file's size or age.
+    pub(super) async fn may_be_resent(
+        &self,
+        name: &Name,
+        size_bytes: u64,
+        authority: &Authority,
+    ) -> Result<bool, Failure> {
+        let Some(newest) = self.catalogue.version(name, None).await? else { return Ok(false) };
+        Ok(newest.file().is_some_and(|file| {
+            authority.limited_key().is_some()
+                || (size_bytes <= file.size_bytes && self.is_recent(&newest))
+        }))
+    }
+
+    async fn recent_version(&self, name: &Name) -> Option<Version> {
         self.catalogue.version(name, None).await.ok()?.filter(|it| self.is_recent(it))
     }
 

@@ -61,7 +61,9 @@ async fn the_completion_of_a_small_upload_waits_for_pads() {
 }
 
 fn shell(folder: &Path, script: &str) {
-    assert!(Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap().success());
+    assert!(
+        Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap().success()
+    );
 }
 
 #[tokio::test]
@@ -102,7 +104,8 @@ async fn notes_that_were_left_behind_revive_no_upload_that_is_over() {
     let data_dir = folder.path().join("gateway");
     let uploads = run(&standin, &data_dir, async |store| {
         write(store, "", Kind::Bucket, None).await;
-        let [completed, aborted, open] = [begin(store).await, begin(store).await, begin(store).await];
+        let [completed, aborted, open] =
+            [begin(store).await, begin(store).await, begin(store).await];
         send(store, (completed, 1), b"some bytes").await;
         shell(&data_dir, "cp -r uploads stale");
         complete(store, completed).await.unwrap();
