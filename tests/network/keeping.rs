@@ -264,6 +264,26 @@ async fn a_write_only_key_s_repeat_replaces_no_file_whose_nodes_are_only_stalled
 }
 
 #[tokio::test]
+async fn a_write_only_key_s_repeat_drops_no_tags_although_the_file_s_nodes_have_failed() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let instrument = write_only_client(&rig).await;
+    let send = async |key| instrument.put(BUCKET, key, bytes.clone()).await;
+    send("tagged").await.unwrap();
+    let saved = client::health::Footprint::of(&rig.s3().receipt(BUCKET, "tagged").await.unwrap());
+    let tags = ["--key=tagged", "--tagging=TagSet=[{Key=state,Value=reviewed}]"];
+    crate::gateway_faults::s3api(&rig, "put-object-tagging", &tags).await;
+
+    move_to_new_nodes(&rig).await;
+    wait_for("a save", async || send("new").await.is_ok()).await;
+    crate::restores::until_shown_lost(&rig, &saved).await;
+    wait_for("the gateway to see the loss", async || {
+        let refusal = send("tagged").await.map(drop).expect_err("the file was replaced");
+        refusal.to_string().contains("would drop the tags")
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_write_only_key_saves_a_lost_file_again_but_not_one_that_is_kept() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
     let instrument = write_only_client(&rig).await;

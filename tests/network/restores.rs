@@ -185,6 +185,14 @@ async fn an_upload_whose_early_part_is_lost_is_completed_once_the_part_is_sent_a
     assert_eq!(usage(&rig).spent, rig.s3().quote(&[100_000]).await.unwrap().price);
 }
 
+pub(crate) async fn until_shown_lost(rig: &Rig, file: &Footprint) {
+    wait_for("the loss to show", async || {
+        let health = HealthChecker::new(Reader::new(rig.network()), PATIENCE);
+        matches!(health.is_kept(file).await, Ok(false))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_completion_asks_for_an_early_part_that_the_network_has_lost() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(100_000));
@@ -197,11 +205,7 @@ async fn a_completion_asks_for_an_early_part_that_the_network_has_lost() {
     close_sectors(&rig).await;
     move_to_new_nodes(&rig).await;
     wait_for("a save", async || rig.s3().put(BUCKET, "new", "bytes".into()).await.is_ok()).await;
-    wait_for("the loss to show", async || {
-        let health = HealthChecker::new(Reader::new(rig.network()), PATIENCE);
-        matches!(health.is_kept(&witness).await, Ok(false))
-    })
-    .await;
+    until_shown_lost(&rig, &witness).await;
     rig.wait_for_windows(2).await;
 
     let complete = ["complete-multipart-upload", "--key=f", &id, &parts];

@@ -73,6 +73,8 @@ pub enum Condition {
     Version(Serial),
     /// Anything but a file that has SSE-C. Otherwise the write is like one with no condition.
     Unencrypted,
+    /// This version, with the tags and the lock that it was saved with.
+    Unamended(Serial),
     /// For a bucket's own entry: its settings are still those that were changed.
     Settings(SettingsChange),
     /// For an entry with a lock: the version's lock is still the one that was changed.
@@ -116,6 +118,8 @@ pub enum Turn {
     ConditionFailed,
     /// It fails [`Condition::AbsentOrSame`].
     WouldOverwrite,
+    /// It fails [`Condition::Unamended`].
+    Amended,
     TooLittleCredit,
 }
 
@@ -417,6 +421,7 @@ fn decide(db: Db, shared: &mut Shared, intent: &Intent, is_new: bool) -> Result<
         }
         Some(Condition::Lock(change)) if flying.is_none() => locks::judge(db, change)?,
         Some(Condition::Unencrypted) => judge_encryption(db, &intent.name, newest_id)?,
+        Some(Condition::Unamended(file)) if is_amended(db, file)? => Turn::Amended,
         _ => intent.judge(flying.is_some(), newest),
     };
     if turn != Turn::Go {
@@ -575,9 +580,7 @@ impl Intent {
             None => matches!(self.condition, Some(Condition::AbsentOrSame)),
         };
         // A file whose tags or lock have changed is no longer what this write would make.
-        let is_repeat = (self.unheard == Some(newest)
-            && tags::newest_entry(db, newest)?.is_none()
-            && tags::newest_entry(db, lock_slot(newest))?.is_none())
+        let is_repeat = (self.unheard == Some(newest) && !is_amended(db, newest)?)
             || (is_idempotent && recorded_fingerprint(db, newest)? == Some(fingerprint));
         Ok(is_repeat.then_some((newest, self.run)))
     }
@@ -594,7 +597,11 @@ impl Intent {
             (Some(Condition::Present), Some(_)) => Turn::Go,
             (Some(Condition::Etag(wanted)), Some((_, etag))) if *wanted == etag => Turn::Go,
             (Some(Condition::NotEtag(unwanted)), Some((_, etag))) if *unwanted != etag => Turn::Go,
-            (Some(Condition::Version(wanted)), Some((id, _))) if *wanted == id => Turn::Go,
+            (Some(Condition::Version(wanted) | Condition::Unamended(wanted)), Some((id, _)))
+                if *wanted == id =>
+            {
+                Turn::Go
+            }
             (Some(_), Some(_)) => Turn::ConditionFailed,
         }
     }
@@ -613,6 +620,11 @@ pub fn fingerprint(kind: &Kind, mut parts: Vec<Checksum>) -> blake3::Hash {
 pub fn fingerprint_of(Claim { entry, .. }: &Claim) -> Result<blake3::Hash> {
     let parts = entry.parts().iter().map(|part| part.checksum).collect();
     Ok(fingerprint(&Metadata::of(&entry.label)?.kind, parts))
+}
+
+fn is_amended(db: Db, file: Serial) -> Result<bool> {
+    Ok(tags::newest_entry(db, file)?.is_some()
+        || tags::newest_entry(db, lock_slot(file))?.is_some())
 }
 
 fn recorded_fingerprint(db: Db, version: Serial) -> Result<Option<blake3::Hash>> {

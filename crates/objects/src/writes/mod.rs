@@ -287,7 +287,7 @@ impl Writes {
         if matches!(condition, Some(Condition::AbsentOrSame))
             && let Some(lost) = Box::pin(self.lost_first_sending(&name, fingerprint)).await?
         {
-            condition = Some(Condition::Version(lost));
+            condition = Some(Condition::Unamended(lost));
             unheard = unheard.filter(|(version, _)| *version != lost);
         }
         let reused = match &content {
@@ -421,6 +421,11 @@ impl Writes {
             Turn::NoSuchUpload => Err(Failure::NoSuchUpload),
             Turn::ConditionFailed => Err(Failure::ConditionFailed),
             Turn::WouldOverwrite => Err(Failure::WouldOverwrite),
+            Turn::Amended => Err(Failure::Network(
+                "this file's nodes are failing, and saving it again would drop the tags or the lock \
+                 that it has been given; try later, or use a new name"
+                    .into(),
+            )),
             Turn::TooLittleCredit if write.set_aside > Credits::ZERO => {
                 Err(Failure::TooLittleToLock(write.set_aside))
             }
