@@ -250,7 +250,7 @@ pub(crate) fn charge<'a>(
             sum.versions += u64::from(file.is_some());
             // See [`Name::of_renewals`].
             let name = if name.is_empty() && period_of(entry, None).is_some() { key } else { name };
-            lines.entry((&**tenant, Month::of(entry.modified_ms), &**name)).or_default().add(entry);
+            lines.entry((&**tenant, entry.month(), &**name)).or_default().add(entry);
         }
     }
     lines.retain(|_, more| *more != Charges::default());

@@ -6,6 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use protocol::{Credits, Label, Window};
 use serde::{Deserialize, Serialize};
 
+use crate::charges::Month;
 use crate::checksum::Checksum;
 use crate::encoding::EncodedKind;
 use crate::encryption::EncryptedPart;
@@ -112,7 +113,29 @@ enum Stored {
     First(Metadata),
 }
 
+/// When a file was saved, if it is dated in an earlier month. Earlier releases can read a header that
+/// they do not know, but not a field.
+pub const SAVED_HEADER: &str = "x-lanternvault-saved-ms";
+
 impl Metadata {
+    /// Dates a file that came in parts otherwise than by its saving.
+    pub fn set_date(&mut self, date_ms: i64) {
+        let saved_ms = std::mem::replace(&mut self.modified_ms, date_ms);
+        if let Kind::File(file) = &mut self.kind
+            && Month::clamp_time(date_ms, saved_ms) != date_ms
+        {
+            file.headers.push((SAVED_HEADER.into(), saved_ms.to_string()));
+        }
+    }
+
+    /// The month whose statement has its charge.
+    pub fn month(&self) -> Month {
+        // An earlier release copies the header along with the others.
+        let headers = self.kind.file().filter(|it| it.upload.is_some()).map(|it| &it.headers);
+        let saved = headers.into_iter().flatten().find(|(name, _)| name == SAVED_HEADER);
+        Month::of(saved.and_then(|(_, ms)| ms.parse().ok()).unwrap_or(self.modified_ms))
+    }
+
     pub fn into_label(self, name: Name, version: Serial) -> Label {
         let Name { bucket: Bucket { tenant, name: bucket }, key } = name;
         let metadata = codec::encode(&Stored::First(self));

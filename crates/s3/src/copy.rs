@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use metadata::checksum::{Algorithm, Scheme};
 use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::Name;
-use metadata::{File, Kind};
+use metadata::{File, Kind, SAVED_HEADER};
 use objects::{Basis, Content, Contention, Failure, Write};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
@@ -99,7 +99,7 @@ impl Api {
                     "this copy onto itself would change nothing"
                 ));
             }
-            file.headers.retain(|(name, _)| name != headers::REDIRECT);
+            file.headers.retain(|(name, _)| name != headers::REDIRECT && name != SAVED_HEADER);
             given.splice(..0, file.headers);
         }
         file.headers = given;

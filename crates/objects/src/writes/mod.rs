@@ -20,7 +20,6 @@ use catalogue::{
 };
 use fair::Permit;
 use futures::TryStreamExt;
-use metadata::charges::Month;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
@@ -446,13 +445,12 @@ impl Writes {
             // Only a put has passed admission, and so can have been found to be part of a flood.
             let is_patient = queued.as_ref().is_none_or(|it| it.is_patient);
             let sha256 = content.sha256();
-            let mut modified_ms = saved_ms;
             // A later date would have `sync` skip an edit that was made during the upload.
-            if let Some(upload) = kind.file().and_then(|file| file.upload) {
-                let date = Box::pin(self.catalogue.date_for((&name, version), upload));
-                // Statements go by this date too, and a month that is over must not change.
-                modified_ms = Month::clamp_time(date.await?.unwrap_or(saved_ms), saved_ms);
-            }
+            let date_ms = match kind.file().and_then(|file| file.upload) {
+                Some(upload) => Box::pin(self.catalogue.date_for((&name, version), upload)).await?,
+                None => None,
+            };
+            let modified_ms = date_ms.unwrap_or(saved_ms);
             let drafts = match reused {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
@@ -460,7 +458,9 @@ impl Writes {
             // This is after the write has its serial, and the last point at which it can be refused.
             self.accounts.check_authority(&authority)?;
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
-            let label = Metadata { modified_ms, charge, kind, rent }.into_label(name, version);
+            let mut entry = Metadata { modified_ms: saved_ms, charge, kind, rent };
+            date_ms.inspect(|date_ms| entry.set_date(*date_ms));
+            let label = entry.into_label(name, version);
             self.save_entry(Label { sha256, ..label }, drafts).await.map(|_| Some(modified_ms))
         };
         let outcome = saved.await;

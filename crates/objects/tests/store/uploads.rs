@@ -5,12 +5,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use archive::planner::MAX_WAIT_FOR_PADS;
-use catalogue::fixtures;
+use catalogue::{Catalogue, Site, fixtures};
+use metadata::charges::{Month, Period};
 use metadata::names::{Name, Serial};
-use metadata::{File, Kind};
+use metadata::{File, Kind, now_ms};
 use objects::{Content, Failure, Part, Plan, Store, Write};
 use tenants::Authority;
 
+use crate::renewals::until;
 use crate::{contents, run, start, write};
 
 fn name() -> Name {
@@ -83,9 +85,8 @@ async fn an_empty_or_an_old_catalogue_gets_the_last_sending_of_each_part() {
         run(&standin, &data_dir, async |store| {
             send(store, (upload, 1), b"last").await;
             send(store, (upload, 10_000), &early).await;
-            while data_dir.join(format!("spool/{upload}")).read_dir().unwrap().count() > 1 {
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
+            let spool = data_dir.join(format!("spool/{upload}"));
+            until("its save", async || spool.read_dir().unwrap().count() == 1).await;
         })
         .await;
         shell(folder.path(), &format!("cp -r lost/spool lost/uploads {last}"));
@@ -123,4 +124,48 @@ async fn notes_that_were_left_behind_revive_no_upload_that_is_over() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn an_upload_that_spans_two_months_is_dated_by_the_first_and_charged_to_the_second() {
+    let (standin, folder) = start(3).await;
+    let site = |name: &str| Site::Sqlite(folder.path().join(name).join("catalogue.sqlite"));
+    let began_ms = Month::clamp_time(0, now_ms()) - 1;
+    // The sweep at the start would end so old an upload. This folder shows when that is over.
+    let litter = folder.path().join("first/spool").join(Serial(1).to_string());
+    std::fs::create_dir_all(&litter).unwrap();
+    run(&standin, &folder.path().join("first"), async |store| {
+        until("the sweep", async || !litter.exists()).await;
+        write(store, "", Kind::Bucket, None).await;
+        let upload = begin(store).await;
+        send(store, (upload, 1), b"some bytes").await;
+        site("first").run_sql(&format!("UPDATE uploads SET started_ms = {began_ms}")).unwrap();
+        complete(store, upload).await.unwrap();
+    })
+    .await;
+    run(&standin, &folder.path().join("rebuilt"), async |_| ()).await;
+    for home in ["first", "rebuilt"] {
+        let catalogue = Catalogue::open(site(home)).await.unwrap();
+        let file = catalogue.version(&name(), None).await.unwrap().unwrap();
+        assert_eq!(file.metadata.modified_ms, began_ms);
+        let charged = catalogue.charges("lab".into(), Period::All).await.unwrap().lines;
+        assert!(matches!(charged[..], [(month, ..)] if month > Month::of(began_ms)), "{charged:?}");
+    }
+}
+
+/// An open bug, which the README lists.
+#[tokio::test]
+#[should_panic(expected = "it is dated after the edit")]
+async fn an_upload_is_dated_before_an_edit_although_another_write_overtakes_it() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let (upload, edited_ms) = (begin(store).await, now_ms());
+        send(store, (upload, 1), b"some bytes").await;
+        write(store, "file", fixtures::file(), Some(b"more bytes")).await;
+        complete(store, upload).await.unwrap();
+        let file = store.reads.version(&name(), None).await.unwrap().unwrap();
+        assert!(file.metadata.modified_ms <= edited_ms, "it is dated after the edit");
+    })
+    .await;
 }
