@@ -6,8 +6,8 @@
 
 **The cause.** Admission counted all of a tenant's puts in one queue.
 
-**The fix.** Keys with limits have a second queue. A queue for each key would have let a tenant escape admission by issuing keys.
+**The fix.** Keys with limits have a second queue. A queue for each key would have let a tenant escape admission by issuing keys. Within it, a light key is let in beside one that floods, up to 256 puts for all such keys together.
 
-**The test** is `a_limited_key_s_stalled_puts_do_not_shut_out_its_owner`.
+**The tests** are `a_limited_key_s_stalled_puts_do_not_shut_out_its_owner` and `nor_do_they_shut_out_other_limited_keys_whose_number_gains_a_tenant_little`.
 
-**The cost.** A tenant can queue twice as much. One limited key can still have the lab's other limited keys refused, until the owner revokes it.
+**The cost.** A tenant can queue twice as much. Beside a flood, each other limited key can queue only 1 MiB or one larger put, until the owner revokes the flooding key.

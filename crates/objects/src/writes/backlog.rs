@@ -64,6 +64,8 @@ type Senders = (String, bool);
 #[derive(Default)]
 struct Queue {
     uploads: usize,
+    /// How many of them each key with limits has, and their size.
+    by_key: HashMap<String, (usize, u64)>,
     size_bytes: u64,
     /// When each whole body began to wait for the network, and its number.
     waiting: BTreeSet<(Instant, u64)>,
@@ -79,6 +81,7 @@ struct Queue {
 pub(super) struct Queued {
     state: Arc<Mutex<State>>,
     senders: Senders,
+    limited_key: Option<String>,
     arrival: u64,
     size_bytes: u64,
     waits_since: Option<Instant>,
@@ -99,12 +102,13 @@ impl Backlogs {
     /// A put of a name that `is_in_flight` is never refused, since it probably joins that write.
     pub(super) fn join(
         &self,
-        (name, size_bytes, is_limited): (&Name, u64, bool),
+        (name, size_bytes, limited_key): (&Name, u64, Option<&str>),
         is_in_flight: bool,
         network: Throughput,
         now: Instant,
     ) -> Result<Queued, Failure> {
-        let (state, senders) = (&mut *lock(&self.state), (name.bucket.tenant.clone(), is_limited));
+        let (state, senders) =
+            (&mut *lock(&self.state), (name.bucket.tenant.clone(), limited_key.is_some()));
         let (size_bytes, name) =
             (size_bytes + OVERHEAD_BYTES, state.queues.hasher().hash_one(name));
         state.sample(network, now);
@@ -116,6 +120,7 @@ impl Backlogs {
                 && state.would_wait_too_long(queue.size_bytes, size_bytes)
                 && !is_in_flight
                 && !queue.has_a_place_for_retry(name)
+                && !limited_key.is_some_and(|key| queue.is_light_beside_a_flood(key))
         });
         let queue = state.queues.entry(senders.clone()).or_default();
         if is_excess {
@@ -126,12 +131,13 @@ impl Backlogs {
         }
         let is_patient = queue.uploads < queue.peak.max(STOCK_UPLOADS) || queue.was_refused(now);
         let is_of_a_flood = queue.uploads >= STOCK_UPLOADS;
-        queue.add(size_bytes, now);
+        queue.add(size_bytes, limited_key, now);
         state.arrivals += 1;
         let (arrival, state) = (state.arrivals, self.state.clone());
         Ok(Queued {
             state,
             senders,
+            limited_key: limited_key.map(Into::into),
             arrival,
             size_bytes,
             waits_since: None,
@@ -168,7 +174,11 @@ impl State {
 }
 
 impl Queue {
-    fn add(&mut self, size_bytes: u64, now: Instant) {
+    fn add(&mut self, size_bytes: u64, limited_key: Option<&str>, now: Instant) {
+        if let Some(key) = limited_key {
+            let own = self.by_key.entry(key.into()).or_default();
+            *own = (own.0 + 1, own.1 + size_bytes);
+        }
         self.uploads += 1;
         self.size_bytes += size_bytes;
         if self.uploads > self.peak {
@@ -184,6 +194,18 @@ impl Queue {
         let is_standing = self.waiting.first().is_some_and(|it| it.0 + MEASURED_OVER <= now);
         let keeps_rising = self.rises[RISES - 1].is_some_and(|at| now < at + MEASURED_OVER);
         self.was_refused(now) || (is_standing && keeps_rising && self.uploads >= self.peak)
+    }
+
+    /// Such a key is let in as a light tenant is. However many there are, they add only one stock
+    /// client's uploads to the longest queue.
+    fn is_light_beside_a_flood(&self, key: &str) -> bool {
+        let (own_uploads, own_bytes) = self.by_key.get(key).copied().unwrap_or_default();
+        let floods = self.by_key.values().map(|it| it.0).filter(|it| *it >= STOCK_UPLOADS);
+        let flooding: usize = floods.sum();
+        own_bytes < MIN_QUEUE_BYTES
+            && own_uploads + 1 < STOCK_UPLOADS
+            && flooding > 0
+            && self.uploads < flooding + STOCK_UPLOADS
     }
 
     fn was_refused(&self, now: Instant) -> bool {
@@ -220,6 +242,11 @@ impl Drop for Queued {
     fn drop(&mut self) {
         self.change(|queue| {
             self.waits_since.map(|since| queue.waiting.remove(&(since, self.arrival)));
+            if let Some(key) = &self.limited_key
+                && let Some((uploads @ 2.., size_bytes)) = queue.by_key.remove(key)
+            {
+                queue.by_key.insert(key.clone(), (uploads - 1, size_bytes - self.size_bytes));
+            }
             queue.uploads -= 1;
             queue.size_bytes -= self.size_bytes;
             if queue.uploads == 0 {
@@ -244,7 +271,7 @@ mod tests {
         now: Instant,
     ) -> Result<Queued, Failure> {
         let name = Bucket { tenant: tenant.into(), name: "runs".into() }.key(key.to_string());
-        let mut queued = backlogs.join((&name, MB - OVERHEAD_BYTES, false), false, network, now)?;
+        let mut queued = backlogs.join((&name, MB - OVERHEAD_BYTES, None), false, network, now)?;
         queued.begin_waiting(now);
         Ok(queued)
     }
@@ -304,9 +331,25 @@ mod tests {
         let (backlogs, now) = (Backlogs::new(0), Instant::now());
         let network = Throughput { saved_bytes: 0, is_short_of_pads: false };
         let name = Bucket { tenant: "lab".into(), name: "runs".into() }.key("key");
-        let put = |is_limited, at| backlogs.join((&name, 100, is_limited), false, network, at);
+        let put = |is_limited: bool, at| {
+            backlogs.join((&name, 100, is_limited.then_some("key")), false, network, at)
+        };
         let _stalled = Vec::from_iter((0..MAX_BURST_UPLOADS).map(|_| put(true, now).unwrap()));
         assert_eq!([true, false].map(|it| put(it, now + RISE_INTERVAL).is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn nor_do_they_shut_out_other_limited_keys_whose_number_gains_a_tenant_little() {
+        let (backlogs, now) = (Backlogs::new(0), Instant::now());
+        let network = Throughput { saved_bytes: 0, is_short_of_pads: false };
+        let name = catalogue::fixtures::bucket().key("key");
+        let put = |key: usize, at| {
+            backlogs.join((&name, 100, Some(&key.to_string())), false, network, at)
+        };
+        let _stalled = Vec::from_iter((0..MAX_BURST_UPLOADS).map(|_| put(0, now).unwrap()));
+        assert!(put(0, now + RISE_INTERVAL).is_err());
+        let others = Vec::from_iter((1..1000).filter_map(|key| put(key, now + RISE_INTERVAL).ok()));
+        assert_eq!(others.len(), STOCK_UPLOADS);
     }
 
     #[test]

@@ -580,7 +580,7 @@ impl Writes {
         let tenant = &name.bucket.tenant;
         let is_in_flight = self.in_flight.unheard(name).is_some();
         let (network, now) = (self.archive.throughput(), Instant::now());
-        let put = (name, size_bytes, authority.limited_key().is_some());
+        let put = (name, size_bytes, authority.limited_key());
         let queued = self.backlogs.join(put, is_in_flight, network, now)?;
         if queued.is_of_a_flood {
             self.company.pace_flood(tenant, daemon::blocking(|| ())).await;
