@@ -15,7 +15,7 @@ use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -105,7 +105,9 @@ struct Author {
 }
 
 struct OpenFile {
-    file: Arc<File>,
+    path: PathBuf,
+    /// It is closed once it is synced. Labs make keys, and could otherwise use up our descriptors.
+    file: Weak<File>,
     start_s: i64,
     size_bytes: u64,
     /// Whether a write failed, and may have left half a line.
@@ -198,8 +200,9 @@ impl AccessLog {
     fn write(&self, author: Author, lines: &[u8]) -> io::Result<()> {
         let Files { open, unsynced, added_bytes, .. } = &mut *lock(&self.files);
         let now_s = Timestamp::now().as_second();
-        let mut current = match open.remove(&author).filter(|file| file.has_room(now_s)) {
-            Some(file) => file,
+        let last = open.remove(&author).filter(|file| file.has_room(now_s));
+        let (mut current, file) = match last.and_then(OpenFile::resume) {
+            Some(resumed) => resumed,
             None => {
                 let folder = self.folder_of(author.class).join(&author.tenant);
                 let file = OpenFile::create(&folder, now_s, &author.signer)?;
@@ -207,9 +210,9 @@ impl AccessLog {
                 file
             }
         };
-        let outcome = current.append(lines);
-        if !unsynced.iter().any(|file| Arc::ptr_eq(file, &current.file)) {
-            unsynced.push(current.file.clone());
+        let outcome = current.append(&file, lines);
+        if !unsynced.iter().any(|other| Arc::ptr_eq(other, &file)) {
+            unsynced.push(file);
         }
         *added_bytes += lines.len() as u64;
         open.insert(author, current);
@@ -225,25 +228,33 @@ impl AccessLog {
 }
 
 impl OpenFile {
-    fn create(folder: &Path, start_s: i64, signer: &str) -> io::Result<Self> {
+    fn create(folder: &Path, start_s: i64, signer: &str) -> io::Result<(Self, Arc<File>)> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let path = folder.join(format!("{start_s}-{signer}-{:016x}.jsonl", rand::random::<u64>()));
-        let file = File::options().append(true).create_new(true).mode(0o600).open(path)?;
-        Ok(Self { file: Arc::new(file), start_s, size_bytes: 0, is_torn: false })
+        let file = Arc::new(File::options().append(true).create_new(true).mode(0o600).open(&path)?);
+        Ok((
+            Self { path, file: Arc::downgrade(&file), start_s, size_bytes: 0, is_torn: false },
+            file,
+        ))
     }
 
     /// Any gateway may have pruned it.
-    fn has_room(&self, now_s: i64) -> bool {
-        now_s < self.start_s + FILE_SPAN_S
-            && self.size_bytes < FILE_BYTES
-            && self.file.metadata().is_ok_and(|it| it.nlink() > 0)
+    fn resume(self) -> Option<(Self, Arc<File>)> {
+        let reopen = || File::options().append(true).open(&self.path).ok().map(Arc::new);
+        let file = self.file.upgrade().or_else(reopen)?;
+        (file.metadata().ok()?.nlink() > 0)
+            .then(|| (Self { file: Arc::downgrade(&file), ..self }, file))
     }
 
-    fn append(&mut self, lines: &[u8]) -> io::Result<()> {
+    fn has_room(&self, now_s: i64) -> bool {
+        now_s < self.start_s + FILE_SPAN_S && self.size_bytes < FILE_BYTES
+    }
+
+    fn append(&mut self, mut file: &File, lines: &[u8]) -> io::Result<()> {
         if std::mem::replace(&mut self.is_torn, true) {
-            self.file.write_all(b"\n")?;
+            file.write_all(b"\n")?;
         }
-        self.file.write_all(lines)?;
+        file.write_all(lines)?;
         self.is_torn = false;
         self.size_bytes += lines.len() as u64;
         Ok(())
@@ -258,4 +269,27 @@ fn lines_since(path: &Path, since: Timestamp) -> io::Result<Bytes> {
             && serde_json::from_slice(line).is_ok_and(|it: AccessRecord| it.time >= since)
     };
     Ok(text.split_inclusive(|&byte| byte == b'\n').filter(is_wanted).flatten().copied().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_idle_key_holds_no_file_open_and_goes_on_in_the_same_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = AccessLog::new(folder.path().into(), None, &mut Registry::default());
+        for _ in 0..2 {
+            let author =
+                Author { class: Class::Signed, tenant: "lab".into(), signer: "key".into() };
+            log.write(author, b"line\n").unwrap();
+            log.clone().maintain().await.unwrap();
+            let held = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let mut held = held.filter_map(|it| it.path().read_link().ok());
+            assert_eq!(held.find(|path| path.starts_with(folder.path())), None);
+        }
+        let files = retention::files_in(&folder.path().join("signed/lab")).unwrap();
+        let texts = Vec::from_iter(files.iter().map(|it| std::fs::read(&it.path).unwrap()));
+        assert_eq!(texts, [b"line\nline\n"]);
+    }
 }
