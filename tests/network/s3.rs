@@ -176,6 +176,14 @@ async fn slow_calls_keep_their_clients_waiting() {
 }
 
 #[tokio::test]
+async fn pyarrow_is_never_left_in_silence_by_a_part_or_a_copy() {
+    let rig = three_nodes().start().await;
+    rig.gateways()[0].reconfigure(|it: &mut gateway::Config| it.queue_bytes = Some(1 << 20)).await;
+    rig.wait_for_gateway().await;
+    boto_halting_on(&rig, "impatient.Impatient").await;
+}
+
+#[tokio::test]
 async fn an_older_request_undoes_no_answer_and_a_revoked_key_changes_nothing() {
     boto_halting("overtaken").await;
 }
@@ -219,9 +227,12 @@ async fn a_resend_needs_only_the_credit_for_a_copy() {
 
 /// Runs cases that can halt the ledger.
 async fn boto_halting(module: &str) {
-    let rig = Setup::default().start().await;
+    boto_halting_on(&Setup::default().start().await, module).await;
+}
+
+async fn boto_halting_on(rig: &Rig, module: &str) {
     let pids: Vec<_> = rig.verifiers().iter().map(|one| one.pid().unwrap().to_string()).collect();
-    let mut python = python(&rig);
+    let mut python = python(rig);
     Ran::of(python.env("VERIFIERS", pids[..2].join(" ")).args(["-m", "unittest", module]))
         .await
         .ok();

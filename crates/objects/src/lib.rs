@@ -52,7 +52,9 @@ use self::recovery::Recovery;
 pub use self::retention::Retention;
 pub use self::serve::insist;
 use self::statements::StatementFile;
-pub use self::writes::{Content, Contention, PendingWrite, Staged, Staging, Write, Writes};
+pub use self::writes::{
+    Content, Contention, PendingWrite, Staged, Staging, Throttle, Write, Writes,
+};
 
 /// One run's view of the files under a gateway's key.
 pub struct Store {

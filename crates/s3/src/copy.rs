@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use metadata::checksum::{Algorithm, Scheme};
 use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::Name;
@@ -22,7 +23,7 @@ use super::intake::{Received, take_in};
 use super::read::Found;
 use super::request::parse_version;
 use super::visit::{Caller, authority};
-use super::{Api, early, encryption, landed, locks, multipart, tags};
+use super::{Api, early, encryption, landed, locks, multipart, quirks, tags};
 
 /// Both kinds of copy have the same fields in different types.
 macro_rules! source {
@@ -135,6 +136,10 @@ impl Api {
         key.inspect(|key| key.mask_all(&mut file));
         let write =
             Write { content, condition, basis, ..Write::bare(name.clone(), Kind::File(file)) };
+        if quirks::is_impatient(&request.headers) {
+            // Even its turn may take longer than this client waits.
+            early::allow_copy(request, None);
+        }
         let flight = match self.store.writes.write(write, authority(request)?).await {
             Err(Failure::Contended) if !is_conditional || !replaces_source => return Ok(None),
             started => started?,
@@ -225,7 +230,8 @@ impl Api {
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
         let received = take_in(bytes, size_bytes, algorithm, staging, encryptor).await?;
-        let part = self.keep_part(&name, place, received, key, authority).await?;
+        let (part, throttle) = self.keep_part(&name, place, received, key, authority).await?;
+        OptionFuture::from(throttle).await;
         let result = CopyPartResult {
             e_tag: headers::etag(hex::encode(part.md5)),
             last_modified: Some(headers::timestamp(part.modified_ms)),

@@ -6,24 +6,27 @@
 //! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
 
 use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use daemon::lock;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use metadata::names::Serial;
+use objects::Throttle;
 use s3s::dto::StreamingBlob;
 use s3s::{HttpResponse, S3Request, s3_error};
 use sync_wrapper::SyncStream;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::encryption;
+use crate::{encryption, quirks};
 
 /// A status that can say what went wrong is better, so it is given this long.
 const SILENCE: Duration = Duration::from_secs(10);
-/// The AWS SDK for C++, which pyarrow uses, gives up after 3 s of less than a byte a second.
+/// Short enough for [an impatient client](quirks::is_impatient).
 const SHORT_SILENCE: Duration = Duration::from_millis(1500);
 const SPACE_PAUSE: Duration = Duration::from_millis(250);
 /// Lets an error's document go out before the connection is broken.
@@ -42,6 +45,29 @@ struct Leave {
     is_urgent: bool,
     /// The headers that say how the file is encrypted.
     encryption: HeaderMap,
+}
+
+/// The rest of a part's wait, which is spent in the body of its answer.
+#[derive(Default, Clone)]
+pub(crate) struct Hold(Arc<Mutex<Option<Throttle>>>);
+
+/// Holds back the answer to a part that is kept, in silence for as long as its client bears that.
+pub(crate) async fn hold_part<T: Sync>(request: &S3Request<T>, mut throttle: Throttle) {
+    let hold = request.extensions.get().filter(|_| quirks::is_impatient(&request.headers));
+    let Some(Hold(rest)) = hold else { return throttle.await };
+    if timeout(SHORT_SILENCE, &mut throttle).await.is_err() {
+        *lock(rest) = Some(throttle);
+    }
+}
+
+impl Hold {
+    pub(crate) fn draw_out(self, response: &mut HttpResponse) {
+        let rest = lock(&self.0).take().filter(|_| response.status().is_success());
+        if let Some(rest) = rest {
+            let end = |()| HttpResponse::new(Bytes::from_static(b"<UploadPartResult/>").into());
+            *response.body_mut() = spaces_until(rest.map(end).boxed());
+        }
+    }
 }
 
 /// Says that a request has passed its checks, and that its body alone can tell the rest.
@@ -64,7 +90,8 @@ pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial, is_sse_s3: 
     give(request, Leave { version: Some(version), is_urgent: true, encryption });
 }
 
-fn give<T>(request: &S3Request<T>, leave: Leave) {
+fn give<T>(request: &S3Request<T>, mut leave: Leave) {
+    leave.is_urgent |= quirks::is_impatient(&request.headers);
     if let Some(Early(given)) = request.extensions.get() {
         given.send_replace(Some(leave));
     }
@@ -94,6 +121,17 @@ impl Early {
 fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResponse {
     let version = leave.version;
     let pending = pending.map(move |response| unless_contradicted(response, version)).boxed();
+    let mut response = HttpResponse::new(spaces_until(pending));
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
+        headers.insert(VERSION_ID, version);
+    }
+    headers.extend(leave.encryption);
+    response
+}
+
+fn spaces_until(pending: BoxFuture<'static, HttpResponse>) -> s3s::Body {
     let rest = stream::unfold(Some(pending), async |pending| {
         let mut pending = pending?;
         Some(match timeout(SPACE_PAUSE, &mut pending).await {
@@ -103,14 +141,7 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResp
     });
     let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest.flatten());
     let body = SyncStream::new(body.boxed());
-    let mut response = HttpResponse::new(StreamingBlob::wrap(body).into());
-    let headers = response.headers_mut();
-    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
-    if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
-        headers.insert(VERSION_ID, version);
-    }
-    headers.extend(leave.encryption);
-    response
+    StreamingBlob::wrap(body).into()
 }
 
 /// A success cannot follow a status that named another version. The client's retry gets the right one.

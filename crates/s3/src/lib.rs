@@ -38,6 +38,7 @@ mod operations;
 mod pace;
 mod plain;
 mod put;
+mod quirks;
 mod rations;
 mod read;
 mod renewal;

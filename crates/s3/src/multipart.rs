@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::OptionFuture;
 use metadata::checksum::{Algorithm, Scheme};
 use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::{Name, Serial};
 use metadata::now_ms;
-use objects::{Failure, Part, Plan};
+use objects::{Failure, Part, Plan, Throttle};
 use s3s::dto::{
     self, CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
     UploadPartInput, UploadPartOutput,
@@ -18,7 +19,7 @@ use super::body::Expected;
 use super::headers::{self, with_checksum};
 use super::intake::Received;
 use super::visit::{Caller, authority};
-use super::{Api, encryption, list, locks, tags, xml};
+use super::{Api, early, encryption, list, locks, tags, xml};
 
 const MAX_PARTS: i32 = 10_000;
 
@@ -85,7 +86,8 @@ impl Api {
         let staging = self.stage_despite_slow_uploads(stage).await?;
         let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
         let received = self.receive(&request, body, &expected, staging, encryptor).await?;
-        let part = self.keep_part(&name, place, received, key, authority).await?;
+        let (part, throttle) = self.keep_part(&name, place, received, key, authority).await?;
+        OptionFuture::from(throttle.map(|it| early::hold_part(&request, it))).await;
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -164,15 +166,14 @@ impl Api {
         part: Received,
         key: Option<CustomerKey>,
         authority: &Authority,
-    ) -> S3Result<Part> {
+    ) -> S3Result<(Part, Option<Throttle>)> {
         self.store.accounts.check_authority(authority)?;
         let Received { body, etag: md5, checksum, encryption, .. } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms(), encryption };
         let mut kept = part.clone();
         key.inspect(|key| mask(key, &mut kept));
-        self.store.writes.add_part(name, place, kept, body, authority).await?;
-        Ok(part)
+        Ok((part, self.store.writes.add_part(name, place, kept, body, authority).await?))
     }
 }
 

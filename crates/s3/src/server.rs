@@ -37,7 +37,7 @@ use super::body::{Bounded, Progress};
 use super::cors::CrossOrigin;
 use super::documents::Room;
 use super::door::{Door, Pass};
-use super::early::Early;
+use super::early::{Early, Hold};
 use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
 use super::signed::Signatures;
@@ -195,7 +195,7 @@ impl Server {
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
         let (progress, early) = (Arc::new(Progress::default()), Early::default());
-        let room = Room::default();
+        let (room, hold) = (Room::default(), Hold::default());
         let (visit, page) = (Visit::new(from, pace.clone()), CrossOrigin::of(&request));
         let bounded = guard::check_bounds(&request).map(|()| guard::complete_headers(&mut request));
         let asked = Asked::of(&request, visit.id);
@@ -206,6 +206,7 @@ impl Server {
         });
         request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
+        request.extensions_mut().insert(hold.clone());
         request.extensions_mut().insert(progress.clone());
         // An HTTP/1.0 body ends when its connection does, so a late failure could not be signalled.
         if request.version() > Version::HTTP_10 {
@@ -228,6 +229,7 @@ impl Server {
         };
         let mut response =
             early.answer(Box::pin(fair::Tenant::default().scope(routed.boxed()))).await;
+        hold.draw_out(&mut response);
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() || skips_continue {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

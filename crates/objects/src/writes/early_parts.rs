@@ -33,6 +33,9 @@ const PARTS_AT_ONCE: usize = 64;
 /// leave one after another, and do not all advance together.
 const READS_AT_ONCE: usize = 2;
 
+/// It is ready when a part's client may send more.
+pub type Throttle = BoxFuture<'static, ()>;
+
 /// Bounds the parts that each tenant has on their way to the network.
 pub(super) struct PartBacklog {
     most_mib: u32,
@@ -63,9 +66,9 @@ impl PartBacklog {
 }
 
 impl Writes {
-    /// Saves a part in the background, and returns when its client may send more. If that save fails
-    /// or the gateway stops, the part stays in the spool, and the completion saves it.
-    pub(super) async fn begin_saving_part(self: &Arc<Self>, tenant: &str, part: PartId) {
+    /// Saves a part in the background. If that save fails or the gateway stops, the part stays in the
+    /// spool, and the completion saves it.
+    pub(super) fn begin_saving_part(self: &Arc<Self>, tenant: &str, part: PartId) -> Throttle {
         let (has_room, room) = oneshot::channel();
         let writes = self.clone();
         let tenant = tenant.to_owned();
@@ -77,7 +80,7 @@ impl Writes {
             }
         });
         let delay = Duration::from_secs_f64(part.size_bytes as f64 / THROTTLED_RATE);
-        _ = timeout(delay.min(MAX_DELAY), room).await;
+        timeout(delay.min(MAX_DELAY), room).map(drop).boxed()
     }
 
     /// Sees that these parts are saved, and returns their drafts in the same order.

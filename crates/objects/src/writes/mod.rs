@@ -31,6 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::backlog::{Backlogs, Queued};
 use self::company::Company;
 use self::early_parts::PartBacklog;
+pub use self::early_parts::Throttle;
 pub use self::in_flight::PendingWrite;
 use self::in_flight::{Completion, Outcome, WritesInFlight};
 use self::settings::{CONTENTION_TIMEOUT, RETRY_INTERVAL};

@@ -10,7 +10,7 @@ use protocol::SectorId;
 use tenants::Authority;
 
 use super::spool::{Sender, Staged, Staging};
-use super::{Write, Writes};
+use super::{Throttle, Write, Writes};
 use crate::failure::Failure;
 
 const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
@@ -84,19 +84,19 @@ impl Writes {
         part: Part,
         body: Staged,
         authority: &Authority,
-    ) -> Result<(), Failure> {
+    ) -> Result<Option<Throttle>, Failure> {
         let place = self.in_flight.place_for(&name.bucket.tenant, authority)?;
         let (writes, name, id) = (self.clone(), name.clone(), part.id(upload, number));
         let adding = tokio::spawn(async move {
             if !writes.keep_part(id, part, body).await? {
-                return Ok(());
+                return Ok(None);
             }
             drop(place);
             let is_saved = async || matches!(writes.catalogue.saved_part(id).await, Ok(Some(_)));
             if is_early(&id) && (!writes.seems_resent(&name, &id).await || is_saved().await) {
-                writes.begin_saving_part(&name.bucket.tenant, id).await;
+                return Ok(Some(writes.begin_saving_part(&name.bucket.tenant, id)));
             }
-            Ok(())
+            Ok(None)
         });
         // The task ends early only if the gateway does, and then nothing may be said of the part.
         let Ok(outcome) = adding.await else { return std::future::pending().await };
