@@ -3,11 +3,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use rig::{Process, Ran, Rig, Setup, random_bytes};
+use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::damage::three_nodes;
-use crate::gateway_faults::s3api;
+use crate::gateway_faults::{halt_ledger, s3api};
 use crate::tls;
 
 const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
@@ -72,14 +73,99 @@ async fn mc_keeps_the_source_of_a_move_whose_copy_fails_late() {
     rig.wait_for_windows(4).await;
     rig.nodes().iter().for_each(Process::pause);
 
+    let moved = mc(&rig, ["mv", "gateway/lab/old", "gateway/lab/new"]).await;
+    assert!(!moved.succeeded, "{moved:?}");
+    assert_eq!(s3api(&rig, "list-objects-v2", &[]).await["Contents"][0]["Key"], "old");
+}
+
+async fn mc(rig: &Rig, arguments: [&str; 3]) -> Ran {
     let key = rig.credentials();
     let signer = format!("//{}:{}@", key.key(), key.secret());
     let mut mc = rig.command("mc");
     mc.env("MC_HOST_gateway", rig.s3_endpoint(0).replace("//", &signer));
     mc.env("MC_CONFIG_DIR", rig.path("mc")).env("MC_UPDATE", "off");
-    let moved = Ran::of(mc.args(["mv", "gateway/lab/old", "gateway/lab/new"])).await;
-    assert!(!moved.succeeded, "{moved:?}");
-    assert_eq!(s3api(&rig, "list-objects-v2", &[]).await["Contents"][0]["Key"], "old");
+    Ran::of(mc.args(arguments)).await
+}
+
+/// A network with one file, whose gateway is down. A local folder has another.
+async fn with_the_gateway_down() -> Rig {
+    let rig = three_nodes().start().await;
+    rig.save("saved", &random_bytes(1)).await;
+    fs::create_dir(rig.path("folder")).unwrap();
+    fs::write(rig.path("folder/file"), "bytes").unwrap();
+    rig.gateways()[0].kill().await;
+    rig
+}
+
+/// Has the gateway answer 503 until these verifiers are resumed.
+async fn begin_catching_up(rig: &Rig) -> Vec<Process> {
+    let paused = halt_ledger(rig);
+    rig.gateways()[0].empty_data_dir();
+    rig.gateways()[0].restart().await;
+    let is_refused = async || rig.s3().list(BUCKET, "").await.is_err_and(|it| it.is_refusal());
+    wait_for("a refusal", is_refused).await;
+    paused
+}
+
+async fn assert_s5cmd_fails_to_sync(rig: &Rig) {
+    let mut s5cmd = rig.command("s5cmd");
+    s5cmd.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE").env_remove("AWS_CA_BUNDLE");
+    s5cmd.args(["--retry-count=0", "--endpoint-url", &rig.s3_endpoint(0)]);
+    let synced = Ran::of(s5cmd.args(["sync", "--delete", "s3://lab/*", "folder/"])).await;
+    assert!(rig.path("folder/file").exists(), "the local file is deleted");
+    assert!(!synced.succeeded && synced.stderr.contains("catching up"), "{synced:?}");
+}
+
+#[tokio::test]
+async fn s5cmd_deletes_nothing_after_a_refused_listing() {
+    let rig = with_the_gateway_down().await;
+    begin_catching_up(&rig).await;
+    assert_s5cmd_fails_to_sync(&rig).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the local file is deleted")]
+async fn s5cmd_deletes_nothing_while_the_gateway_is_down() {
+    assert_s5cmd_fails_to_sync(&with_the_gateway_down().await).await;
+}
+
+#[tokio::test]
+async fn mc_mirror_outlasts_a_short_catching_up() {
+    let rig = with_the_gateway_down().await;
+    let paused = begin_catching_up(&rig).await;
+    let (mirrored, ()) = tokio::join!(mc(&rig, ["mirror", "folder", "gateway/lab/run"]), async {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        paused.iter().for_each(Process::resume);
+        rig.wait_for_gateway().await;
+    });
+    assert_eq!(rig.read("run/file").await.is_ok(), mirrored.succeeded, "{mirrored:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "mc reports success")]
+async fn mc_mirror_fails_while_the_gateway_is_down() {
+    let mirrored =
+        mc(&with_the_gateway_down().await, ["mirror", "folder", "gateway/lab/run"]).await;
+    assert!(!mirrored.succeeded, "mc reports success");
+}
+
+/// With no nodes the completion is refused, and so is the abort that follows.
+#[tokio::test]
+async fn samtools_fails_if_its_upload_is_refused() {
+    let mut setup = three_nodes();
+    setup.profile.append_ticks = 60;
+    let rig = setup.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    for node in rig.nodes() {
+        node.kill().await;
+    }
+    fs::write(rig.path("reads.sam"), "@HD\tVN:1.6\n").unwrap();
+    let mut samtools = rig.command("samtools");
+    samtools.env("HTS_S3_HOST", rig.s3_endpoint(0).replace("http://", ""));
+    samtools.env("HTS_S3_ADDRESS_STYLE", "path");
+    let write = ["view", "--bam", "--output", "s3+http://lab/reads.bam", "reads.sam"];
+    let written = Ran::of(samtools.args(write)).await;
+    assert!(!written.succeeded && written.stderr.contains("error closing"), "{written:?}");
 }
 
 #[tokio::test]

@@ -109,7 +109,7 @@ fn message_for(code: &str) -> &'static str {
     }
 }
 
-fn edit(response: &mut HttpResponse, change: impl FnOnce(&str) -> Option<String>) {
+pub(crate) fn edit(response: &mut HttpResponse, change: impl FnOnce(&str) -> Option<String>) {
     if let Some(xml) = response.body().bytes().and_then(|xml| change(str::from_utf8(&xml).ok()?)) {
         *response.body_mut() = xml.into();
     }

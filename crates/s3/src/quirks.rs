@@ -1,8 +1,64 @@
 //! The stock clients that would mistake an answer which suits all the others.
 
-use hyper::HeaderMap;
+use std::io;
+use std::time::Duration;
+
+use futures::stream;
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::{HeaderMap, Request, Version};
+use s3s::HttpResponse;
+use s3s::dto::StreamingBlob;
 
 use super::headers::text;
+use super::mend::edit;
+use super::request::parameter;
+
+/// mc tries ten times, so its listing outlasts two minutes of refusals.
+const MC_PAUSE: Duration = Duration::from_secs(12);
+
+/// A client that would take the failure of its request for a success.
+#[derive(Clone, Copy)]
+pub(crate) enum Heedless {
+    /// `sync --delete` empties its destination unless the code is `AccessDenied` or `NoSuchBucket`.
+    /// It names only its SDK, which goes by the status in deciding to try again.
+    S5cmd,
+    /// `mirror` exits with 0 whatever the error, and uses up its tries within 4 s.
+    Mc,
+    /// A failed upload counts only if `errno` is set after its abort. A new connection sets that,
+    /// and reading the length of a body or a chunk clears it.
+    Htslib,
+}
+
+impl Heedless {
+    pub(crate) fn of<B>(request: &Request<B>) -> Option<Self> {
+        let is_listing = || parameter(request.uri(), "list-type").is_some();
+        match agent(request.headers()) {
+            it if it.starts_with("aws-sdk-go/") && is_listing() => Some(Self::S5cmd),
+            it if it.starts_with("MinIO ") && it.contains(" mc") && is_listing() => Some(Self::Mc),
+            it if it.starts_with("htslib/") && !request.method().is_safe() => Some(Self::Htslib),
+            _ => None,
+        }
+    }
+
+    /// Keeps a failure of ours from doing harm, as far as an answer can.
+    pub(crate) async fn adapt(self, response: &mut HttpResponse) {
+        match self {
+            _ if response.status().is_success() => {}
+            Self::Htslib => {
+                let xml = response.body().bytes().map(Ok::<_, io::Error>);
+                *response.body_mut() = StreamingBlob::wrap(stream::iter(xml)).into();
+                *response.version_mut() = Version::HTTP_10;
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            _ if !response.status().is_server_error() => {}
+            Self::S5cmd => edit(response, |xml| {
+                let (start, rest) = xml.split_once("<Code>")?;
+                Some(format!("{start}<Code>AccessDenied</Code>{}", rest.split_once("</Code>")?.1))
+            }),
+            Self::Mc => tokio::time::sleep(MC_PAUSE).await,
+        }
+    }
+}
 
 /// Whether the client is the AWS SDK for C++, which pyarrow uses. That gives up after 3 s of less than
 /// a byte a second.

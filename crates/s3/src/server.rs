@@ -40,6 +40,7 @@ use super::door::{Door, Pass};
 use super::early::{Early, Hold};
 use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
+use super::quirks::Heedless;
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
 use super::visit::Visit;
@@ -218,7 +219,7 @@ impl Server {
             request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let request =
             request.map(|body| Body::http_body(Bounded::new(body, progress.clone(), pace.clone())));
-        let (server, to_log) = (self.clone(), visit.clone());
+        let (server, to_log, heedless) = (self.clone(), visit.clone(), Heedless::of(&request));
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
             let outcome = ready(bounded).and_then(|()| server.route(request)).await;
@@ -230,6 +231,9 @@ impl Server {
         let mut response =
             early.answer(Box::pin(fair::Tenant::default().scope(routed.boxed()))).await;
         hold.draw_out(&mut response);
+        if let Some(heedless) = heedless {
+            Box::pin(heedless.adapt(&mut response)).await;
+        }
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() || skips_continue {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
