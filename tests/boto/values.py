@@ -46,6 +46,11 @@ class Names(Bare):
             self.ask("POST", "?delete=", body=f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode())
             self.assertEqual(self.keys(), left)
 
+    def test_a_batch_s_answer_can_be_parsed_whatever_its_keys(self) -> None:
+        self.put("a\x01")
+        done = self.call("delete_objects", Delete={"Objects": [{"Key": "a\x01"}, {"Key": "\x02", "VersionId": "1"}]})
+        self.assertEqual((len(done["Deleted"]), len(done["Errors"]), self.keys()), (1, 1, []))
+
     def test_a_listing_s_prefix_is_right_for_a_client_that_decodes_it(self) -> None:
         for query in ["", "list-type=2&", "versions=&", "uploads=&"]:
             listing = self.ask("GET", f"?{query}encoding-type=url&prefix=a%2Bb%20%2541%01")

@@ -294,3 +294,16 @@ async fn a_renewal_from_after_a_backup_outlasts_the_restore_and_is_charged_once(
     let paid_until = account.outlook.limit.unwrap().lasts_until.0.cast_signed();
     assert_is_date_of(&rig, jiff::Timestamp::from_millisecond(paid_until).unwrap(), renewed).await;
 }
+
+#[tokio::test]
+async fn a_renewal_that_goes_on_is_not_said_to_be_refused() {
+    let rig = start(false).await;
+    rig.make_bucket_without_renewal(BUCKET).await;
+    let ends = rig.save("file", &random_bytes(1)).await.ends();
+    let spent = usage(&rig).spent;
+    wait_until_past(&rig, Window(ends.0 - TERM / 4)).await;
+    let paused = crate::gateway_faults::halt_ledger(&rig);
+    assert_refused(rig.s3().renew_now(BUCKET).await, (504, "RequestTimeout"));
+    paused.iter().for_each(rig::Process::resume);
+    wait_for("the charge", async || usage(&rig).spent > spent).await;
+}

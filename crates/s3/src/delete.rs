@@ -14,7 +14,7 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tenants::Authority;
 
 use super::visit::Caller;
-use super::{Api, body, conditions, early, headers, landed};
+use super::{Api, body, conditions, early, headers, landed, xml};
 
 pub(crate) const MAX_BATCH_KEYS: usize = 1000;
 pub(crate) const MAX_KEY_BYTES: usize = 1024;
@@ -131,7 +131,7 @@ impl Api {
             match finish(started).await {
                 Ok(_) if batch.quiet == Some(true) => {}
                 Ok(deletion) => deleted.push(DeletedObject {
-                    key: Some(key),
+                    key: xml::if_expressible(key),
                     version_id,
                     delete_marker: deletion.is_some().then_some(true),
                     delete_marker_version_id: deletion,

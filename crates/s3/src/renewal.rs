@@ -1,6 +1,7 @@
 //! Our additions for the ends of files and their renewal.
 
-use objects::{Listed, Query};
+use hyper::StatusCode;
+use objects::{Failure, Listed, Query};
 use protocol::{DatedFile, DatedPage, Renewal, UnixTime};
 use s3s::{Body, S3Request, S3Result, s3_error};
 
@@ -37,8 +38,19 @@ impl Api {
     }
 
     pub(crate) async fn renew(&self, request: &S3Request<Body>) -> S3Result<Renewal> {
-        self.store.retention.renew_on_request(self.whole_bucket(request).await?).await?;
-        self.renewal(request).await
+        let before = self.renewal(request).await?;
+        match self.store.retention.renew_on_request(self.whole_bucket(request).await?).await {
+            // A 503 would say that nothing is charged, but a renewal goes on by itself, page by page.
+            Err(failure @ (Failure::Busy | Failure::Network(_))) => {
+                let mut error = s3_error!(
+                    RequestTimeout,
+                    "the renewal is unfinished, and some files may be renewed and charged: {failure}"
+                );
+                error.set_status_code(StatusCode::GATEWAY_TIMEOUT);
+                Err(error)
+            }
+            outcome => Ok(outcome.map(|()| before)?),
+        }
     }
 
     pub(crate) async fn switch_renewal(&self, request: &S3Request<Body>) -> S3Result<Renewal> {

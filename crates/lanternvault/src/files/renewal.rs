@@ -7,7 +7,7 @@ use protocol::{Credits, Outlook};
 use serde_json::json;
 
 use super::Place;
-use super::retry::despite_refusals;
+use super::retry::{despite_outages, despite_refusals};
 use crate::options::Endpoint;
 use crate::output::{Output, count, note};
 
@@ -41,7 +41,7 @@ impl SetRenewal {
             None => s3.renewal(bucket).await,
             Some(Change::On) => s3.switch_renewal(bucket, true).await,
             Some(Change::Off) => s3.switch_renewal(bucket, false).await,
-            Some(Change::Now) => s3.renew_now(bucket).await,
+            Some(Change::Now) => despite_outages(async || s3.renew_now(bucket).await).await,
         });
         let is_on = renewal.await.with_context(|| place.to_string())?.is_on;
         if let Ok(account) = s3.account().await {

@@ -20,9 +20,9 @@ use crate::AccessRecord;
 use crate::access_log::AccessLog;
 use crate::delete::{MAX_BATCH_KEYS, MAX_KEY_BYTES};
 use crate::headers::text;
-use crate::plain;
 use crate::request::{Attempt, parameter};
 use crate::visit::{Caller, Visit};
+use crate::{plain, xml};
 
 impl Visit {
     /// Notes what the request is, and in whose log it belongs.
@@ -92,7 +92,7 @@ impl Api {
             keys.map(|key| AccessRecord { key: Some(key.clone()), ..batch.clone() }).collect();
         self.access_log.append(tenant, &records).await;
 
-        let outcome = self.delete_all(request).await;
+        let mut outcome = self.delete_all(request).await;
         let status = |code: Option<&S3ErrorCode>| {
             code.and_then(S3ErrorCode::status_code).map_or(500, |status| status.as_u16())
         };
@@ -105,6 +105,10 @@ impl Api {
             record.status = Some(failed.get(&record.key).copied().unwrap_or(of_the_rest));
         }
         self.access_log.append(tenant, &records).await;
+        // The log has needed the failed keys, even those that the answer cannot carry.
+        for error in outcome.iter_mut().flat_map(|output| output.errors.iter_mut().flatten()) {
+            error.key = error.key.take().and_then(xml::if_expressible);
+        }
         outcome
     }
 
