@@ -12,12 +12,17 @@
 |---|---|
 | Only a setting with those names | The default would stay unsafe, or else every existing gateway would refuse its clients |
 | Only refusing a host that begins with one of the tenant's buckets | A lab with a bucket `archive` could no longer use `archive.example.org` |
-| The names in the certificate | A proxy may hold it, and a wildcard says nothing |
+| Only the names in the certificate | A proxy may hold it, and a wildcard says nothing |
 
-So the gateway also learns each tenant's endpoints, from requests that make sense only as path-style. `host_names` is there for an operator who wants no guessing.
+So the gateway takes the names in its certificate, and also learns each tenant's endpoints, from requests that make sense only as path-style. Any host that a tenant has used puts the names below it in doubt. `host_names` is there for an operator who wants no guessing.
 
-**The test** is `a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not`.
+**The tests** are `a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not` and `the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket`.
 
-**The cost.** At an endpoint that looks like a bucket's host, a tenant's requests for files are refused until its first listing there, and again after the gateway loses its disk. Each request to a name that is not yet known reads a folder, and the catalogue once for each label.
+**The cost.** At an endpoint that looks like a bucket's host, and is not in the gateway's certificate, a tenant's requests for files are refused until its first listing there, and again after the gateway loses its disk. Each request to a name that is not yet known reads a folder, and the catalogue once for each label.
 
-**What is left.** With no `host_names`, a request for a bucket that the tenant never had, before an endpoint that it never listed through and that does not begin with `s3.`, is still read as path-style. Nothing tells it from a first upload to a new endpoint.
+**What is left.** The first request through a host can be the very same in both styles, so a gateway that is told nothing must err one way or the other. Each way has a test that is expected to fail.
+
+- A bucket that the tenant never had, before an endpoint that it never used and that does not begin with `s3.`, is read as path-style: `a_misspelt_bucket_is_refused_before_an_endpoint_that_was_never_used`.
+- An endpoint that is named like a bucket gets 400: `nor_is_that_of_a_gateway_without_tls_or_host_names`.
+
+Asking DNS for a wildcard record could tell the two apart. We rejected it, since the gateway would look up names that its clients choose.

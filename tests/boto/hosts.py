@@ -15,7 +15,7 @@ socket.getaddrinfo = lambda _host, *rest, **more: resolve(GATEWAY.hostname, *res
 
 def at(host: str, style: str) -> Any:
     config = Config(s3={"addressing_style": style}, proxies={}, retries={"total_max_attempts": 1}, read_timeout=240)
-    url = f"http://{host}:{GATEWAY.port}"
+    url = f"{GATEWAY.scheme}://{host}:{GATEWAY.port}"
     return boto3.client("s3", endpoint_url=url, aws_access_key_id=KEY[0], aws_secret_access_key=KEY[1], config=config)
 
 
@@ -50,6 +50,10 @@ class ByDefault(Hosts):
             self.assert_harmless(host, "misspelt")
             self.assert_works(host)
 
+    def test_so_it_is_before_a_host_that_was_only_used_for_uploads(self) -> None:
+        self.assert_works("used.lab.test")
+        self.assert_harmless("used.lab.test", "misspelt")
+
     def test_a_bucket_can_be_named_after_the_endpoint(self) -> None:
         at("archive.lab.test", "path").create_bucket(Bucket="archive")
         self.assert_works("archive.lab.test")
@@ -76,3 +80,14 @@ class AfterARestart(Hosts):
     def test_the_operator_s_names_need_no_listing(self) -> None:
         self.assert_works("backups.campus.test")
         self.assert_harmless("backups.campus.test", "misspelt")
+
+
+class Ambiguous(Hosts):
+    """The first requests through a host, of which the gateway has been told nothing."""
+
+    def test_a_misspelt_bucket(self) -> None:
+        self.assert_harmless("unseen.lab.test", "misspelt")
+
+    def test_an_endpoint_that_is_named_like_a_bucket(self) -> None:
+        self.s3.create_bucket(Bucket="data")
+        self.assert_works("data.lab.test")

@@ -11,6 +11,7 @@ use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 use crate::endings::lose_the_catalogue;
 use crate::gateway_faults::s3api;
+use crate::tls;
 
 pub(crate) fn config(rig: &Rig) -> gateway::Config {
     daemon::read_config(rig.gateways()[0].file("config.toml").as_ref()).unwrap()
@@ -89,6 +90,30 @@ async fn a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not() {
     rig.gateways()[0].reconfigure(name).await;
     rig.wait_for_gateway().await;
     boto(&rig, "hosts.AfterARestart").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "ClientError not raised")]
+async fn a_misspelt_bucket_is_refused_before_an_endpoint_that_was_never_used() {
+    boto(&three_nodes().start().await, "hosts.Ambiguous.test_a_misspelt_bucket").await;
+}
+
+const NAMED_LIKE_A_BUCKET: &str = "hosts.Ambiguous.test_an_endpoint_that_is_named_like_a_bucket";
+
+#[tokio::test]
+async fn the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket() {
+    let rig = three_nodes().start().await;
+    let root = tls::certify(&rig, "data.lab.test").await.certificate_file;
+    let endpoint = tls::serve(&rig, "data.lab.test").await;
+    let mut python = python(&rig);
+    python.env("AWS_ENDPOINT_URL", endpoint).env("AWS_CA_BUNDLE", root);
+    Ran::of(python.args(["-m", "unittest", NAMED_LIKE_A_BUCKET])).await.ok();
+}
+
+#[tokio::test]
+#[should_panic(expected = "seems to name the bucket data")]
+async fn nor_is_that_of_a_gateway_without_tls_or_host_names() {
+    boto(&three_nodes().start().await, NAMED_LIKE_A_BUCKET).await;
 }
 
 #[tokio::test]

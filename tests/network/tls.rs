@@ -13,11 +13,11 @@ fn files(rig: &Rig, name: &str) -> TlsFiles {
     TlsFiles { certificate_file, key_file }
 }
 
-/// Makes a certificate for loopback that is its own root.
+/// Makes a certificate for loopback and for `name` that is its own root.
 pub(crate) async fn certify(rig: &Rig, name: &str) -> TlsFiles {
     let arguments = format!(
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} \
-         -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE \
+         -addext subjectAltName=IP:127.0.0.1,DNS:{name} -addext basicConstraints=CA:FALSE \
          -keyout {name}.key -out {name}.crt"
     );
     Ran::of(rig.command("openssl").args(arguments.split(' '))).await.ok();

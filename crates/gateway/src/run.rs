@@ -125,7 +125,9 @@ async fn serve(
         AccessLog::new(config.access_log_dir(), config.access_log_bytes, &mut registry);
     let access = (Arc::new(Roster::open(config.tenants_file.clone())?), access_log.clone());
     jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
-    let endpoints = Endpoints::new(&config.host_names, config.shared_dir().join("endpoints"));
+    let (tls, certificate) = tls.unzip();
+    let endpoints =
+        Endpoints::new(&config.host_names, certificate, config.shared_dir().join("endpoints"));
     let server = Server::new(tls, config.read_only, access.clone(), endpoints, &mut registry);
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));

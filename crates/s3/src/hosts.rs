@@ -12,7 +12,7 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 use metadata::names::Bucket;
@@ -22,12 +22,14 @@ use s3s::{S3Result, s3_error};
 use super::headers::text;
 use super::request::{Attempt, parameter};
 use super::visit::Caller;
-use super::{Api, older};
+use super::{Api, older, tls};
 
 /// A client chooses its host, so it could otherwise fill the disk with names.
 const MAX_ENDPOINTS_PER_SIGNER: usize = 64;
 /// DNS's limit.
 const MAX_NAME_BYTES: usize = 253;
+/// Marks a host that has only been used. It may yet name a bucket, but so may any name below it.
+const BELOW: &str = "+";
 /// These take no parameter that an operation on a file does not take too.
 const LIKE_A_FILE_S: [&str; 8] = [
     "CreateBucket",
@@ -43,6 +45,7 @@ const LIKE_A_FILE_S: [&str; 8] = [
 /// The host names that are known to mean the gateway itself, and not a bucket.
 pub struct Endpoints {
     configured: HashSet<String>,
+    certificate: Option<Arc<tls::Latest>>,
     /// It has a folder for each signer, with an empty file for each name.
     dir: PathBuf,
     /// What each of those folders had when it was last read.
@@ -64,7 +67,7 @@ impl Api {
         if known.contains(&host) {
             return Ok(());
         }
-        let mut is_endpoint = is_plainly_path_style(attempt);
+        let mut is_endpoint = is_plainly_path_style(attempt) || self.endpoints.is_certified(&host);
         for (name, rest) in readings(&host) {
             if is_endpoint {
                 break;
@@ -73,6 +76,7 @@ impl Api {
             // The answer must not tell of a bucket that the caller cannot see.
             let may_see = !caller.is_anonymous() && caller.scope.reaches(name);
             if known.contains(rest)
+                || known.contains(&format!("{BELOW}{rest}"))
                 || rest == "localhost"
                 || rest.starts_with("s3.")
                 || (may_see && self.store.reads.has_ever_had(&bucket).await?)
@@ -88,8 +92,9 @@ impl Api {
             is_endpoint =
                 attempt.operation == "CreateBucket" && attempt.path.as_bucket() == Some(name);
         }
-        if is_endpoint && !caller.is_anonymous() {
-            self.endpoints.learn(caller, host).await;
+        if !caller.is_anonymous() {
+            let name = if is_endpoint { host } else { format!("{BELOW}{host}") };
+            self.endpoints.learn(caller, name).await;
         }
         Ok(())
     }
@@ -97,9 +102,16 @@ impl Api {
 
 impl Endpoints {
     /// Takes the names that the operator gave, and the folder in which to keep those that it learns.
-    pub fn new(configured: &[String], dir: PathBuf) -> Self {
+    pub fn new(configured: &[String], certificate: Option<Arc<tls::Latest>>, dir: PathBuf) -> Self {
         let configured = configured.iter().filter_map(|name| domain_name(name)).collect();
-        Self { configured, dir, learned: Mutex::default() }
+        Self { configured, certificate, dir, learned: Mutex::default() }
+    }
+
+    /// Whether the gateway's certificate has this very name, and none that it could be a bucket of.
+    fn is_certified(&self, host: &str) -> bool {
+        let names = self.certificate.as_ref().map(|it| it.names()).unwrap_or_default();
+        let has = |wanted: &str| names.iter().any(|name| name == wanted);
+        has(host) && !readings(host).iter().any(|(_, rest)| has(rest))
     }
 
     fn remembers(&self, caller: &Caller, host: &str) -> bool {
@@ -128,7 +140,8 @@ impl Endpoints {
         {
             let mut learned = lock(&self.learned);
             let names = learned.entry(signer).or_default();
-            if names.len() >= MAX_ENDPOINTS_PER_SIGNER || !names.insert(host.clone()) {
+            let alike = names.iter().filter(|it| it.starts_with(BELOW) == host.starts_with(BELOW));
+            if alike.count() >= MAX_ENDPOINTS_PER_SIGNER || !names.insert(host.clone()) {
                 return;
             }
         }

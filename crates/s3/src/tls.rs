@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(2);
 
@@ -32,7 +34,7 @@ pub struct TlsFiles {
 
 /// The last certificate that was found whole, and with its own key.
 #[derive(Debug)]
-struct Latest(Mutex<Arc<CertifiedKey>>);
+pub struct Latest(Mutex<Arc<CertifiedKey>>);
 
 /// Reads the files now, and from then on. A renewal replaces one before the other, so files that
 /// cannot be used fail the job and change nothing.
@@ -40,7 +42,7 @@ pub fn acceptor(
     files: TlsFiles,
     registry: &mut Registry,
     jobs: &mut Jobs,
-) -> Result<TlsAcceptor, FileError> {
+) -> Result<(TlsAcceptor, Arc<Latest>), FileError> {
     let (first, expiry) = (load(&files)?, Gauge::<i64>::default());
     expiry.set(expiry_s(&first));
     registry.register("tls_expiry_timestamp_seconds", "Of the certificate in use", expiry.clone());
@@ -50,6 +52,7 @@ pub fn acceptor(
         .expect("the provider has the default versions")
         .with_no_client_auth()
         .with_cert_resolver(latest.clone());
+    let served = (Arc::new(config).into(), latest.clone());
     jobs.repeat("certificate", RELOAD_PAUSE, move || {
         let (latest, files, expiry) = (latest.clone(), files.clone(), expiry.clone());
         daemon::blocking(move || {
@@ -59,7 +62,20 @@ pub fn acceptor(
             Ok::<_, FileError>(())
         })
     });
-    Ok(Arc::new(config).into())
+    Ok(served)
+}
+
+impl Latest {
+    /// The host names that it is for.
+    pub(crate) fn names(&self) -> Vec<String> {
+        let own = own_certificate(&lock(&self.0).clone());
+        let names = own.and_then(|own| own.tbs_certificate.get::<SubjectAltName>().ok()?);
+        let host = |name| match name {
+            GeneralName::DnsName(name) => Some(name.as_str().to_ascii_lowercase()),
+            _ => None,
+        };
+        names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect()
+    }
 }
 
 impl ResolvesServerCert for Latest {
@@ -68,9 +84,13 @@ impl ResolvesServerCert for Latest {
     }
 }
 
+fn own_certificate(certified: &CertifiedKey) -> Option<Certificate> {
+    Certificate::from_der(certified.cert.first()?).ok()
+}
+
 /// Since 1970. A date that cannot be read is 0, so that it raises an alert.
 fn expiry_s(certified: &CertifiedKey) -> i64 {
-    let own = certified.cert.first().and_then(|der| Certificate::from_der(der).ok());
+    let own = own_certificate(certified);
     own.map_or(0, |own| own.tbs_certificate.validity.not_after.to_unix_duration().as_secs() as i64)
 }
 
