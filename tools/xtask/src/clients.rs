@@ -1,4 +1,4 @@
-//! Installs the stock S3 clients that do not come from PyPI.
+//! Installs the stock S3 clients that do not come from PyPI, and nginx.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -13,11 +13,13 @@ use crate::test::install_programs;
 
 /// Debian's samtools is one of those that need S3's spelling of headers.
 const FROM_DEBIAN: &[(&str, &str)] = &[("s3cmd", "s3cmd"), ("samtools", "samtools")];
-/// Debian 12 lacks the last two, and its AWS CLI is too old to send what today's does.
-const FROM_CONDA_FORGE: [&str; 3] =
-    ["awscli=2.36.47", "minio-client=2025.08.13.08.35.41", "s5cmd=2.3.0"];
+/// Debian 12 lacks mc and s5cmd, its AWS CLI is too old to send what today's does, and its nginx
+/// starts a service.
+const FROM_CONDA_FORGE: [&str; 4] =
+    ["awscli=2.36.47", "minio-client=2025.08.13.08.35.41", "s5cmd=2.3.0", "nginx=1.31.1"];
 /// Each program, and the name by which the tests run it. The rest stay off the path.
-const LINKS: [(&str, &str); 3] = [("aws", "aws2"), ("mc", "mc"), ("s5cmd", "s5cmd")];
+const LINKS: [(&str, &str); 4] =
+    [("bin/aws", "aws2"), ("bin/mc", "mc"), ("bin/s5cmd", "s5cmd"), ("sbin/nginx", "nginx")];
 
 /// Returns the folder that has those of them that are not on `path`.
 pub(crate) fn install(path: &OsStr) -> Result<PathBuf> {
@@ -34,11 +36,11 @@ pub(crate) fn install(path: &OsStr) -> Result<PathBuf> {
     let mut create = Command::new("micromamba");
     create.args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]);
     run(create.arg("--prefix").arg(&conda).args(FROM_CONDA_FORGE)).context(
-        "cannot install AWS CLI 2, mc and s5cmd from conda-forge: micromamba must be on the path",
+        "cannot install AWS CLI 2, mc, s5cmd and nginx from conda-forge: micromamba must be on the path",
     )?;
     fs::create_dir(&bin)?;
     for (program, name) in LINKS {
-        symlink(conda.join("bin").join(program), bin.join(name))?;
+        symlink(conda.join(program), bin.join(name))?;
     }
     fs::write(installed, wanted)?;
     Ok(bin)

@@ -1,0 +1,54 @@
+//! nginx before the gateways, with the configuration in `deploy/`.
+
+use std::fs;
+
+use rig::{Ran, free_address, wait_for};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::damage::three_nodes;
+use crate::s3::python;
+use crate::tls;
+
+const NAME: &str = "s3.example.org";
+
+#[tokio::test]
+async fn nginx_sends_no_write_twice_and_passes_all_that_a_file_can_have() {
+    let rig = three_nodes().start().await;
+    let files = tls::certify(&rig, NAME).await;
+    let gateway = tls::serve(&rig, NAME).await.replace("https://", "");
+    let (failing, address) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), free_address());
+    let [certificate, key] =
+        [files.certificate_file, files.key_file].map(|it| it.display().to_string());
+    let site = include_str!("../../deploy/nginx.conf")
+        // So it fails only the first request, however long the others take.
+        .replace("10.0.0.1:9000", &format!("{} fail_timeout=1h", failing.local_addr().unwrap()))
+        .replace("10.0.0.2:9000", &gateway)
+        .replace("listen 443", &format!("listen {address}"))
+        .replace("/etc/lanternvault/fullchain.pem", &certificate)
+        .replace("/etc/ssl/certs/ca-certificates.crt", &certificate)
+        .replace("/etc/lanternvault/privkey.pem", &key);
+    tokio::spawn(async move { while failing.accept().await.is_ok() {} });
+
+    let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
+    let main =
+        "daemon off; master_process off; pid nginx.pid; error_log stderr; user root; events {}";
+    let config = rig.path("nginx.conf");
+    fs::write(&config, format!("{main} http {{ access_log off; {paths} {site} }}")).unwrap();
+    let mut nginx = rig.command("nginx");
+    nginx.args(["-e", "stderr", "-p"]).arg(rig.path("")).arg("-c").arg(config);
+    let _running = nginx.kill_on_drop(true).spawn().unwrap();
+    wait_for("nginx", async || TcpStream::connect(address).await.is_ok()).await;
+
+    let mut python = python(&rig);
+    python.env("AWS_ENDPOINT_URL", format!("https://{address}"));
+    python.env("AWS_CA_BUNDLE", &certificate).env("SSL_CERT_FILE", &certificate);
+    Ran::of(python.args([
+        "-m",
+        "unittest",
+        "proxied",
+        "many_headers.ManyHeaders.test_as_many_keys_of_metadata_as_fit",
+    ]))
+    .await
+    .ok();
+}
