@@ -14,7 +14,7 @@
 | Only refusing a host that begins with one of the tenant's buckets | A lab with a bucket `archive` could no longer use `archive.example.org` |
 | Only the names in the certificate | A proxy may hold it, and a wildcard says nothing |
 
-So the gateway takes the names in its certificate, and also learns each tenant's endpoints, from requests that make sense only as path-style. Any host that a tenant has used puts the names below it in doubt. `host_names` is there for an operator who wants no guessing.
+So the gateway takes the names in its certificate, and also learns each tenant's endpoints, from requests that make sense only as path-style. Any host that a tenant has used puts the names below it in doubt. At first any request for a whole bucket taught an endpoint, and an independent tester, a model, made a bucket's own host one with a single refused request. Now only listings teach, and never against a configured name, or a bucket before a host in use. `host_names` is there for an operator who wants no guessing.
 
 **The tests** are `a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not` and `the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket`.
 

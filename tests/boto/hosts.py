@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
-from lab import ENDPOINT, KEY, Lab, send
+from lab import ENDPOINT, KEY, Lab, send, signed
 
 GATEWAY = urlsplit(ENDPOINT)
 resolve = socket.getaddrinfo
@@ -53,6 +53,14 @@ class ByDefault(Hosts):
     def test_so_it_is_before_a_host_that_was_only_used_for_uploads(self) -> None:
         self.assert_works("used.lab.test")
         self.assert_harmless("used.lab.test", "misspelt")
+
+    def test_no_request_makes_a_bucket_s_host_an_endpoint(self) -> None:
+        self.s3.create_bucket(Bucket="scans")
+        send("GET", "/a.dat?receipt=", signed("GET", "/a.dat?receipt=", {"Host": "scans.asked.lab.test"}))
+        self.assert_harmless("asked.lab.test", "scans")
+        at("scans.own.lab.test", "path").list_objects_v2(Bucket="scans")
+        self.assert_works("own.lab.test")
+        self.assert_harmless("own.lab.test", "scans")
 
     def test_a_bucket_can_be_named_after_the_endpoint(self) -> None:
         at("archive.lab.test", "path").create_bucket(Bucket="archive")

@@ -30,17 +30,6 @@ const MAX_ENDPOINTS_PER_SIGNER: usize = 64;
 const MAX_NAME_BYTES: usize = 253;
 /// Marks a host that has only been used. It may yet name a bucket, but so may any name below it.
 const BELOW: &str = "+";
-/// These take no parameter that an operation on a file does not take too.
-const LIKE_A_FILE_S: [&str; 8] = [
-    "CreateBucket",
-    "HeadBucket",
-    "DeleteBucket",
-    "GetBucketAcl",
-    "PutBucketAcl",
-    "GetBucketTagging",
-    "PutBucketTagging",
-    "DeleteBucketTagging",
-];
 
 /// The host names that are known to mean the gateway itself, and not a bucket.
 pub struct Endpoints {
@@ -64,32 +53,33 @@ impl Api {
             return Ok(());
         }
         let known = self.endpoints.read(caller).await;
-        if known.contains(&host) {
-            return Ok(());
-        }
-        let mut is_endpoint = is_plainly_path_style(attempt) || self.endpoints.is_certified(&host);
+        let mut is_endpoint = known.contains(&host)
+            || is_plainly_path_style(attempt)
+            || self.endpoints.is_certified(&host);
         for (name, rest) in readings(&host) {
-            if is_endpoint {
-                break;
-            }
             let bucket = Bucket { tenant: caller.tenant.clone(), name: name.into() };
             // The answer must not tell of a bucket that the caller cannot see.
             let may_see = !caller.is_anonymous() && caller.scope.reaches(name);
-            if known.contains(rest)
-                || known.contains(&format!("{BELOW}{rest}"))
-                || rest == "localhost"
-                || rest.starts_with("s3.")
-                || (may_see && self.store.reads.has_ever_had(&bucket).await?)
-            {
+            let is_bucket = may_see && self.store.reads.has_ever_had(&bucket).await?;
+            let is_below = is_in_use(&known, rest);
+            // A path-style client may have been given a bucket's URL, so no request outweighs this.
+            let is_sure = self.endpoints.configured.contains(rest) || (is_bucket && is_below);
+            let is_likely = is_bucket || is_below || rest == "localhost" || rest.starts_with("s3.");
+            if is_sure || (is_likely && !is_endpoint) {
+                let listing = if is_sure {
+                    ""
+                } else {
+                    "list a bucket or get its location through this host once, or "
+                };
                 return Err(s3_error!(
                     InvalidRequest,
                     "the host {host} seems to name the bucket {name}: set your client to use \
-                     path-style addressing. If it does, list a bucket or get its location through \
-                     this host once, or have the gateway's operator add the host to `host_names`"
+                     path-style addressing. If it does, {listing}have the gateway's operator add \
+                     the host to `host_names`"
                 ));
             }
             // Otherwise this bucket would put in doubt the very endpoint through which it was made.
-            is_endpoint =
+            is_endpoint |=
                 attempt.operation == "CreateBucket" && attempt.path.as_bucket() == Some(name);
         }
         if !caller.is_anonymous() {
@@ -115,8 +105,11 @@ impl Endpoints {
     }
 
     fn remembers(&self, caller: &Caller, host: &str) -> bool {
-        let has_it = |signer| lock(&self.learned).get(&signer).is_some_and(|it| it.contains(host));
-        self.configured.contains(host) || signers(caller).any(has_it)
+        let learned = lock(&self.learned);
+        let own = || signers(caller).filter_map(|signer| learned.get(&signer));
+        let is_below = |names| readings(host).iter().any(|(_, rest)| is_in_use(names, rest));
+        self.configured.contains(host)
+            || (own().any(|it| it.contains(host)) && !own().chain([&self.configured]).any(is_below))
     }
 
     /// All the caller's endpoints, with those that other gateways have learned.
@@ -161,6 +154,10 @@ fn signers(caller: &Caller) -> impl Iterator<Item = Signer> + use<> {
     own.into_iter().chain([(caller.tenant.clone(), None)])
 }
 
+fn is_in_use(known: &HashSet<String>, host: &str) -> bool {
+    known.contains(host) || known.contains(&format!("{BELOW}{host}"))
+}
+
 fn names_in(folder: &Path) -> Vec<String> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
@@ -193,7 +190,10 @@ fn is_plainly_path_style(attempt: &Attempt<'_>) -> bool {
         "ListObjects" => {
             ["prefix", "delimiter", "marker", "max-keys", "encoding-type"].iter().any(has)
         }
-        operation => !LIKE_A_FILE_S.contains(&operation),
+        operation => {
+            ["ListObjectsV2", "ListObjectVersions", "ListMultipartUploads", "GetBucketLocation"]
+                .contains(&operation)
+        }
     };
     (attempt.path.as_bucket().is_some() && is_for_buckets)
         || text(attempt.headers, "user-agent") == Some(client::s3::USER_AGENT)
