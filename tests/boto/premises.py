@@ -91,3 +91,16 @@ class Premises(Lab):
         newer, older, parts = [it["LastModified"].timestamp() for it in versions]
         self.assertLessEqual(parts, edited)
         self.assertGreater(newer, older)
+
+    def test_a_put_is_dated_by_its_start_unless_its_key_is_read_meanwhile(self) -> None:
+        keys = ["copied", "fetched", "new", "replaced"]
+        for key in {*keys} - {"new"}:
+            self.put(key)
+        puts = [held_open("PUT", f"/{self.bucket}/{key}", 4) for key in keys]
+        edited = time.time()
+        time.sleep(1.1)
+        self.get("fetched")
+        self.call("copy_object", "mirror", CopySource=f"{self.bucket}/copied")
+        self.assertEqual({finish(put, b"late") for put in puts}, {200})
+        is_early = [self.call("head_object", key)["LastModified"].timestamp() <= edited for key in keys]
+        self.assertEqual(is_early, [False, False, True, True])

@@ -92,6 +92,14 @@ pub struct Basis {
     pub tags: Option<Tags>,
 }
 
+/// How a file's upload began.
+#[derive(Debug, Clone, Copy)]
+pub enum Began {
+    Upload(Serial),
+    /// At this time, since when this gateway has not read its key for anyone.
+    Put(i64),
+}
+
 /// What a write is told, along with its serial.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Turn {
@@ -209,12 +217,12 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// The date of the file that is in flight as `version`: when its multipart upload began, or
+    /// The date of the file that is in flight as `version`: when its upload began, or
     /// just after the version that it replaces. `None` if that one is in flight too, and has no date.
     pub async fn date_for(
         &self,
         (name, version): (&Name, Serial),
-        upload: Serial,
+        began: Began,
     ) -> Result<Option<i64>> {
         let Name { bucket, key } = name.clone();
         let read = move |db: Db| {
@@ -227,8 +235,14 @@ impl Catalogue {
                        WHERE bucket = ?1 AND key = ?2 AND age > ?3 ORDER BY age LIMIT 1";
             let older = (buckets::id(db, &bucket)?, key.as_bytes(), -version.0);
             let earliest_ms = first(db, sql, older, |row| row.get::<i64>(0))?;
+            let has_peers = || exists(db, "SELECT 1 FROM runs LIMIT 1 OFFSET 1", ());
             let sql = "SELECT started_ms FROM uploads WHERE id = ?1";
-            let started_ms = first(db, sql, (upload.0,), |row| row.get::<i64>(0))?;
+            let started_ms = match began {
+                Began::Upload(id) => first(db, sql, (id.0,), |row| row.get::<i64>(0))?,
+                // Another gateway may have served the version that it replaces.
+                Began::Put(_) if earliest_ms.is_some() && has_peers()? => None,
+                Began::Put(began_ms) => Some(began_ms),
+            };
             Ok(started_ms.and(started_ms.max(earliest_ms)))
         };
         self.db.read(read).await

@@ -80,7 +80,7 @@ pub use self::dues::Due;
 pub use self::duplicates::batches_of;
 use self::gaps::IncompleteCache;
 pub use self::gaps::{Gap, Incomplete};
-pub use self::intents::{Basis, Condition, Intent, Turn, fingerprint, fingerprint_of};
+pub use self::intents::{Basis, Began, Condition, Intent, Turn, fingerprint, fingerprint_of};
 pub use self::leeway::Seats;
 pub use self::link::Link;
 pub use self::link::LinkError;

@@ -118,13 +118,16 @@ enum Stored {
 pub const SAVED_HEADER: &str = "x-lanternvault-saved-ms";
 
 impl Metadata {
-    /// Dates a file that came in parts otherwise than by its saving.
+    /// Dates a file otherwise than by its saving, and leaves its charge in the same month. A put
+    /// stays in that month, since its repeat is recognized by its headers.
     pub fn set_date(&mut self, date_ms: i64) {
-        let saved_ms = std::mem::replace(&mut self.modified_ms, date_ms);
-        if let Kind::File(file) = &mut self.kind
-            && Month::clamp_time(date_ms, saved_ms) != date_ms
+        let saved_ms = self.modified_ms;
+        self.modified_ms = Month::clamp_time(date_ms, saved_ms);
+        if let Kind::File(file @ File { upload: Some(_), .. }) = &mut self.kind
+            && self.modified_ms != date_ms
         {
             file.headers.push((SAVED_HEADER.into(), saved_ms.to_string()));
+            self.modified_ms = date_ms;
         }
     }
 

@@ -140,6 +140,7 @@ impl Api {
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(crate) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
         let (wanted, gaps) = (parse_version(version)?, self.store.reads.forbidding_gaps());
+        self.store.writes.note_read(name);
         let Some(found) = self.store.reads.version(name, wanted).await? else {
             let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
             return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));

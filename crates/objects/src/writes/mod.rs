@@ -1,5 +1,6 @@
 //! The life of one write: take a turn, reserve the price, save, record, charge.
 
+mod arrivals;
 mod backlog;
 mod company;
 mod early_parts;
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use archive::{Archive, Draft, Holdup, SaveError, Writer};
 use catalogue::{
-    Basis, Catalogue, Condition, Intent, Premises, RunId, Turn, fingerprint, lock_slot,
+    Basis, Began, Catalogue, Condition, Intent, Premises, RunId, Turn, fingerprint, lock_slot,
 };
 use fair::Permit;
 use futures::TryStreamExt;
@@ -28,6 +29,7 @@ use tenants::{Authority, Roster};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::arrivals::Arrivals;
 use self::backlog::{Backlogs, Queued};
 use self::company::Company;
 use self::early_parts::PartBacklog;
@@ -116,6 +118,12 @@ impl Content {
         bodies.first_mut()?.queued.take()
     }
 
+    /// When a put began, if it may be dated by that.
+    fn start_of_put(&self) -> Option<i64> {
+        let Self::Staged(bodies) = self else { return None };
+        bodies.first()?.arrival.as_ref()?.start_unless_read()
+    }
+
     /// The parts that have entries of their own.
     fn early_parts(&self) -> Vec<PartId> {
         match self {
@@ -180,6 +188,7 @@ pub struct Writes {
     reads: Arc<Reads>,
     accounts: Arc<Accounts>,
     in_flight: WritesInFlight,
+    arrivals: Arrivals,
     backlogs: Backlogs,
     company: Company,
     part_backlog: PartBacklog,
@@ -208,6 +217,7 @@ impl Writes {
             reads: reads.clone(),
             accounts: accounts.clone(),
             in_flight,
+            arrivals: Arrivals::default(),
             backlogs: Backlogs::new(busy_bytes),
             company: Company::default(),
             part_backlog: PartBacklog::new(busy_bytes),
@@ -447,11 +457,13 @@ impl Writes {
             let is_patient = queued.as_ref().is_none_or(|it| it.is_patient);
             let sha256 = content.sha256();
             // A later date would have `sync` skip an edit that was made during the upload.
-            let date_ms = match kind.file().and_then(|file| file.upload) {
-                Some(upload) => Box::pin(self.catalogue.date_for((&name, version), upload)).await?,
+            // Clients compare whole seconds.
+            let put = content.start_of_put().filter(|began_ms| began_ms / 1000 < saved_ms / 1000);
+            let upload = kind.file().and_then(|file| file.upload);
+            let date_ms = match upload.map(Began::Upload).or(put.map(Began::Put)) {
+                Some(began) => Box::pin(self.catalogue.date_for((&name, version), began)).await?,
                 None => None,
             };
-            let modified_ms = date_ms.unwrap_or(saved_ms);
             let drafts = match reused {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
@@ -461,7 +473,7 @@ impl Writes {
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
             let mut entry = Metadata { modified_ms: saved_ms, charge, kind, rent };
             date_ms.inspect(|date_ms| entry.set_date(*date_ms));
-            let label = entry.into_label(name, version);
+            let (modified_ms, label) = (entry.modified_ms, entry.into_label(name, version));
             self.save_entry(Label { sha256, ..label }, drafts).await.map(|_| Some(modified_ms))
         };
         let outcome = saved.await;
@@ -579,6 +591,7 @@ impl Writes {
         authority: &Authority,
     ) -> Result<Staging, Failure> {
         let tenant = &name.bucket.tenant;
+        let arrival = self.arrivals.begin(name);
         let is_in_flight = self.in_flight.unheard(name).is_some();
         let (network, now) = (self.archive.throughput(), Instant::now());
         let put = (name, size_bytes, authority.limited_key());
@@ -595,8 +608,13 @@ impl Writes {
             return Err(Failure::TooLittleCredit);
         }
         let mut staging = self.spool.stage(Sender { tenant, authority }, size_bytes).await?;
-        staging.queued = Some(queued);
+        (staging.queued, staging.arrival) = (Some(queued), Some(arrival));
         Ok(staging)
+    }
+
+    /// Call this before a key is read, so that no put that is arriving is dated before the read.
+    pub fn note_read(&self, name: &Name) {
+        self.arrivals.note_read(name);
     }
 
     /// Notes that a tenant is using the gateway, so that others' floods leave it room.

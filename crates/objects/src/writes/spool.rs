@@ -20,6 +20,7 @@ use tokio::fs;
 use tokio::fs::File;
 
 use super::Writes;
+use super::arrivals::Arrival;
 use super::backlog::Queued;
 use crate::failure::Failure;
 
@@ -54,6 +55,7 @@ pub struct Staging {
     /// `None` for a part, whose SHA-256 says nothing of its file's.
     sha256: Option<sha2::Sha256>,
     pub(super) queued: Option<Queued>,
+    pub(super) arrival: Option<Box<Arrival>>,
 }
 
 /// A whole body.
@@ -66,6 +68,7 @@ pub struct Staged {
     /// Set for a part that has an entry of its own, whose pieces its file takes over.
     pub(crate) early_part: Option<PartId>,
     pub(super) queued: Option<Queued>,
+    pub(super) arrival: Option<Box<Arrival>>,
 }
 
 enum Place {
@@ -306,6 +309,7 @@ impl Staging {
             sha256,
             early_part: None,
             queued: self.queued,
+            arrival: self.arrival,
         }
     }
 }
@@ -326,6 +330,7 @@ impl Staged {
             sha256: None,
             early_part: None,
             queued: None,
+            arrival: None,
         }
     }
 
