@@ -64,15 +64,29 @@ async fn mc_mirrors_shares_and_rewinds_a_folder() {
 }
 
 /// The copy of an older file must read it, and so fails only after its early 200.
-#[tokio::test]
-async fn mc_keeps_the_source_of_a_move_whose_copy_fails_late() {
+async fn with_a_file_whose_copy_fails_late() -> Rig {
     let mut setup = three_nodes();
     setup.profile.open_windows = 2;
     let rig = setup.start().await;
     rig.save("old", &random_bytes(1000)).await;
     rig.wait_for_windows(4).await;
     rig.nodes().iter().for_each(Process::pause);
+    rig
+}
 
+#[tokio::test]
+async fn version_2_of_the_aws_cli_notices_a_copy_that_fails_late() {
+    let rig = with_a_file_whose_copy_fails_late().await;
+    let mut aws = rig.command("aws2");
+    aws.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
+    aws.env("AWS_MAX_ATTEMPTS", "1").env("AWS_EC2_METADATA_DISABLED", "true");
+    let copied = Ran::of(aws.args(["s3", "cp", "s3://lab/old", "s3://lab/new"])).await;
+    assert!(!copied.succeeded && copied.stderr.contains("copy failed"), "{copied:?}");
+}
+
+#[tokio::test]
+async fn mc_keeps_the_source_of_a_move_whose_copy_fails_late() {
+    let rig = with_a_file_whose_copy_fails_late().await;
     let moved = mc(&rig, ["mv", "gateway/lab/old", "gateway/lab/new"]).await;
     assert!(!moved.succeeded, "{moved:?}");
     assert_eq!(s3api(&rig, "list-objects-v2", &[]).await["Contents"][0]["Key"], "old");

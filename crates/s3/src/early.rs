@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use futures::future::{BoxFuture, FutureExt};
+use futures::future::{BoxFuture, FutureExt, ready};
 use futures::stream::{self, BoxStream, StreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use metadata::names::Serial;
@@ -43,6 +43,7 @@ pub(crate) struct Early(watch::Sender<Option<Leave>>);
 struct Leave {
     version: Option<Serial>,
     is_urgent: bool,
+    never_breaks: bool,
     /// The headers that say how the file is encrypted.
     encryption: HeaderMap,
 }
@@ -65,7 +66,7 @@ impl Hold {
         let rest = lock(&self.0).take().filter(|_| response.status().is_success());
         if let Some(rest) = rest {
             let end = |()| HttpResponse::new(Bytes::from_static(b"<UploadPartResult/>").into());
-            *response.body_mut() = spaces_until(rest.map(end).boxed());
+            *response.body_mut() = spaces_until(rest.map(end).boxed(), false);
         }
     }
 }
@@ -78,7 +79,7 @@ pub(crate) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
 /// The same for a copy, whose answer confirms the encryption that it asked for.
 pub(crate) fn allow_copy<T>(request: &S3Request<T>, version: Option<Serial>) {
     let encryption = encryption::confirmation(&request.headers);
-    give(request, Leave { version, is_urgent: false, encryption });
+    give(request, Leave { version, encryption, ..Leave::default() });
 }
 
 /// The same for a completion, which often has to wait in ordinary use.
@@ -87,11 +88,15 @@ pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial, is_sse_s3: 
     if is_sse_s3 {
         encryption.insert(encryption::BY_GATEWAY, HeaderValue::from_static(encryption::AES256));
     }
-    give(request, Leave { version: Some(version), is_urgent: true, encryption });
+    give(
+        request,
+        Leave { version: Some(version), is_urgent: true, encryption, never_breaks: false },
+    );
 }
 
 fn give<T>(request: &S3Request<T>, mut leave: Leave) {
     leave.is_urgent |= quirks::is_impatient(&request.headers);
+    leave.never_breaks = quirks::overlooks_a_break(&request.headers);
     if let Some(Early(given)) = request.extensions.get() {
         given.send_replace(Some(leave));
     }
@@ -121,7 +126,7 @@ impl Early {
 fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResponse {
     let version = leave.version;
     let pending = pending.map(move |response| unless_contradicted(response, version)).boxed();
-    let mut response = HttpResponse::new(spaces_until(pending));
+    let mut response = HttpResponse::new(spaces_until(pending, leave.never_breaks));
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
@@ -131,7 +136,7 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResp
     response
 }
 
-fn spaces_until(pending: BoxFuture<'static, HttpResponse>) -> s3s::Body {
+fn spaces_until(pending: BoxFuture<'static, HttpResponse>, never_breaks: bool) -> s3s::Body {
     let rest = stream::unfold(Some(pending), async |pending| {
         let mut pending = pending?;
         Some(match timeout(SPACE_PAUSE, &mut pending).await {
@@ -140,6 +145,7 @@ fn spaces_until(pending: BoxFuture<'static, HttpResponse>) -> s3s::Body {
         })
     });
     let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest.flatten());
+    let body = body.filter(move |chunk| ready(chunk.is_ok() || !never_breaks));
     let body = SyncStream::new(body.boxed());
     StreamingBlob::wrap(body).into()
 }

@@ -66,6 +66,12 @@ pub(crate) fn is_impatient(headers: &HeaderMap) -> bool {
     agent(headers).contains("aws-sdk-cpp/")
 }
 
+/// Whether the client is version 2 of the AWS CLI, whose `s3` commands exit with 0 after a broken
+/// connection. They do notice an error in a 200.
+pub(crate) fn overlooks_a_break(headers: &HeaderMap) -> bool {
+    agent(headers).starts_with("aws-cli/2")
+}
+
 fn agent(headers: &HeaderMap) -> &str {
     text(headers, "user-agent").unwrap_or_default()
 }
