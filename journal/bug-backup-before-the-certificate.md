@@ -34,5 +34,5 @@ The gateway pays for such a batch again once in each run, until the sector is na
 
 ## What remains
 
-A backup that an earlier build made has no headers. A snapshot of the bare device, taken without flushing the file system, may lack them too.
+A backup that an earlier build made has no headers. A snapshot of the bare device may lack them too, but [nodes now sync the certificate](bug-certificate-was-not-on-the-nodes.md) before the lab has its answer.
 A lab's old receipt for any rescued file still names the lost segment, and reads it only while the old disk lasts.

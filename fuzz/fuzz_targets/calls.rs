@@ -92,6 +92,7 @@ const CALLS: &[fn(&[u8])] = &[
     commit,
     call::<Open>,
     call::<ShowLock>,
+    call::<KeepReceipt>,
     question::<TermsOf>,
     question::<EndOfLane>,
     question::<StrandedAt>,

@@ -71,6 +71,19 @@ impl LogWitness {
         lock(&self.held).marks.of(verifier).max_by_key(|mark| mark.statement.height).cloned()
     }
 
+    /// Takes a genuine mark from another witness, unless we hold a later one.
+    pub(crate) fn adopt(&self, mark: Mark) {
+        let Held { marks, replaced, version } = &mut *lock(&self.held);
+        let LogMark { run, height, .. } = mark.statement;
+        let others = Vec::from_iter(marks.of(mark.author).filter(|it| it.statement.run != run));
+        if others.len() < MAX_SHOWN
+            && others.iter().all(|it| it.statement.height <= height)
+            && !replaced.covers(&mark)
+        {
+            *version += u64::from(marks.add(mark));
+        }
+    }
+
     /// Makes a call with the verifier's marks as its cookie, and keeps the mark that comes back.
     pub(crate) async fn witness<T, F: Future<Output = Result<T, net::Error>>>(
         &self,

@@ -6,7 +6,7 @@ use std::time::Instant;
 use daemon::lock;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes, ListStandby};
-use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
+use protocol::calls::lanes::{ExpectLane, KeepReceipt, MaskBatch, ShowLock};
 use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
@@ -51,6 +51,9 @@ impl Node {
             })
             .route::<ShowLock>(|node: Arc<Self>, caller, ShowLock(lock)| async move {
                 node.clone().timed("show_lock", node.tails.show_lock(caller, lock)).await
+            })
+            .route::<KeepReceipt>(|node: Arc<Self>, caller, call| {
+                node.clone().timed("keep_receipt", node.tails.clone().keep_receipt(caller, call))
             })
             .route::<FreePads>(|node: Arc<Self>, _, _| async move { node.tails.free_pads() })
             .route::<FreePadsBySeal>(|node: Arc<Self>, _, _| async move {

@@ -366,6 +366,7 @@ async fn assert_has_the_files(store: &Store) {
 async fn a_rebuild_waits_for_no_seal_although_only_the_lab_has_the_certificates() {
     let (standin, folder) = start(6).await;
     save_and_lose_the_shares(&standin, folder.path()).await;
+    standin.change(|world| world.certificates.clear());
     run(&standin, &folder.path().join("second"), async |store| {
         assert_has_the_files(store).await;
         for (key, bytes) in FILES {
@@ -431,16 +432,14 @@ async fn a_put_that_had_no_answer_stays_deleted_although_its_batch_was_kept() {
     assert_eq!(run(&standin, &folder.path().join("second"), rebuilt).await, [None]);
 }
 
-/// A rebuild can read the batches. But it finds no certificate, and nothing can be saved or sealed.
+/// A rebuild can read the batches. But the verifiers certify none, and nothing can be saved or sealed.
 async fn leave_uncertifiable(standin: &StandIn, folder: &Path) -> Options {
     save_and_lose_the_shares(standin, folder).await;
     standin.change(|world| world.free_pads = 0);
     Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.join("second")) }
 }
 
-/// An open bug, which the README lists.
 #[tokio::test]
-#[should_panic(expected = "a saved file is unavailable")]
 async fn a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify() {
     let (standin, folder) = start(6).await;
     run_with(&standin, leave_uncertifiable(&standin, folder.path()).await, async |store| {
@@ -455,6 +454,7 @@ async fn a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify() {
 async fn such_a_batch_is_not_given_up_although_its_sector_is_named_as_lost() {
     let (standin, folder) = start(6).await;
     let options = leave_uncertifiable(&standin, folder.path()).await;
+    standin.change(|world| world.certificates.clear());
     let lost_sectors = standin.world.borrow().sectors.keys().copied().collect();
     run_with(&standin, Options { lost_sectors, ..options }, async |store| {
         assert!(store.reads.incomplete().is_some(), "files that can be read were given up");

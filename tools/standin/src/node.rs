@@ -4,7 +4,7 @@ use codec::AtMost;
 use net::Router;
 use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
-use protocol::calls::lanes::{MaskBatch, Open, ShowLock};
+use protocol::calls::lanes::{KeepReceipt, MaskBatch, Open, ShowLock};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
 use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, ListCertified};
 use protocol::{ChainHash, Committed, Peer, PublicKey, Signed};
@@ -18,14 +18,17 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         })
         .route::<MaskBatch>(mask)
         .route::<ShowLock>(open)
+        .route::<KeepReceipt>(keep_receipt)
         .route::<Read>(read)
         .route::<FindReplicas>(find_replicas)
         .route::<ListNodes>(|party: Party, _, _| async move {
             Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)
         })
         .route::<ListBatches>(list_batches)
-        .route::<ListCertified>(|party: Party, _, _| async move {
-            Ok(party.when(|world| Some(world.certificates.clone())).await)
+        .route::<ListCertified>(|party: Party, _, asked: ListCertified| async move {
+            let mut held = party.when(|world| Some(world.certificates.clone())).await;
+            held.retain(|it| it.statement.sector == asked.sector);
+            Ok(held)
         })
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =
@@ -104,6 +107,18 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
     let nodes = party.world.borrow().sectors[&lock.statement.lane.sector].nodes.clone();
     let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
     Ok(Open { lock, seat: seat as u8, openings: Vec::new() })
+}
+
+async fn keep_receipt(party: Party, _: PublicKey, call: KeepReceipt) -> Result<(), NodeError> {
+    if party.conduct().await == Conduct::Forgetful {
+        return Err(NodeError::Disk);
+    }
+    party.world.send_modify(|world| {
+        if !world.certificates.contains(&call.certificate) {
+            world.certificates.push(call.certificate);
+        }
+    });
+    Ok(())
 }
 
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {

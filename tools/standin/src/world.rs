@@ -24,6 +24,8 @@ pub enum Conduct {
     Dawdling,
     /// A node that signs for a batch, and never answers its first challenge.
     Evasive,
+    /// A node that answers a first challenge, and cannot keep the certificate.
+    Forgetful,
     /// A node that takes appends, and serves no reads.
     Hoarding,
     /// A node that answers any read with as much as a reply can hold.

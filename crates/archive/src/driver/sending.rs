@@ -1,4 +1,5 @@
-//! One attempt: a batch and its signed header go to three nodes, and the verifiers' shares come back.
+//! One attempt: a batch and its signed header go to three nodes, the verifiers' shares come back,
+//! and the certificate goes to the nodes.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -8,13 +9,14 @@ use std::time::Duration;
 use client::CertifyBatchError;
 use daemon::lock;
 use futures::future::join_all;
-use net::{Encoded, Patience, Progress};
+use net::{Encoded, Patience, Progress, Refusal};
 use proof::{Batch, PAGE_BYTES};
-use protocol::calls::lanes::{LaneError, MaskBatch, ShowLock, SignedBatch};
+use protocol::calls::lanes::{KeepReceipt, LaneError, MaskBatch, ShowLock, SignedBatch};
+use protocol::calls::node::NodeError;
 use protocol::calls::tails::Uncertified;
 use protocol::{
-    BatchHeader, Certified, ChainHash, Committed, LaneId, LaneTerms, Peer, Place, REPLICAS, Saved,
-    Signed,
+    BatchHeader, Certified, ChainHash, Committed, Form, LaneId, LaneTerms, Peer, Place, REPLICAS,
+    Saved, Signed,
 };
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
@@ -31,6 +33,8 @@ const MASK_PATIENCE: Patience =
 /// How often the planner hears how far a batch has got: at first, and once it has been long on its way.
 const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 const LONG_BATCH_BYTES: usize = 4 << 20;
+/// A node that has stopped is found out sooner, by the planner's probes.
+const KEEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the attempts in one lane share.
 #[derive(Default)]
@@ -82,10 +86,18 @@ impl Driver {
                 }
                 std::future::pending().await
             };
-            let certificate = tokio::select! {
+            let mut certificate = tokio::select! {
                 certificate = self.certify(&attempt, batch, &checked) => certificate,
                 never = deliver => never,
             };
+            // It can only put off what the planner does next, so that need not be woken.
+            lock(&self.state).planner.handle(Event::Certified(attempt.id), self.now());
+            while let Some(made) = &certificate
+                && !self.store_on_nodes(&attempt, made).await
+            {
+                sleep(self.network.genesis().profile.slot()).await;
+                certificate = Box::pin(self.certify(&attempt, batch, &checked)).await;
+            }
             let found = match certificate {
                 Some(it) => Some((Place::of_batch(lane.sector, lane.place(batch)), Arc::new(it))),
                 None => {
@@ -230,6 +242,27 @@ impl Driver {
             opened
         };
         join_all((0..REPLICAS).map(open)).await.into_iter().collect()
+    }
+
+    /// Says whether all three nodes have synced a certificate. Until the batch is sealed, a few lost
+    /// journals can leave the verifiers unable to make it again, and any node may be the last.
+    async fn store_on_nodes(&self, attempt: &Attempt, certificate: &Certified<Saved>) -> bool {
+        if certificate.statement.replicas.iter().any(|it| it.form != Form::Masked) {
+            return true;
+        }
+        let call = KeepReceipt { certificate: certificate.clone(), marks: self.network.marks() };
+        let store = async |seat: usize| {
+            match self.network.client().call(&attempt.to.nodes[seat], &call, KEEP_TIMEOUT).await {
+                // A node that has yet to be upgraded fetches the certificate itself.
+                Ok(Ok(())) | Err(net::Error::Refused(Refusal::UnknownCall)) => true,
+                Ok(Err(NodeError::Busy)) => false,
+                _ => {
+                    self.tell(Event::Unopened { attempt: attempt.id, seat });
+                    false
+                }
+            }
+        };
+        !join_all((0..REPLICAS).map(store)).await.contains(&false)
     }
 
     /// Waits for as long as it takes. `None` if the ledger no longer knows whether it kept the batch.

@@ -104,6 +104,8 @@ struct Attempt {
     /// Whether it has needed the relay. The wait for that is set by the typical time, so its own time
     /// must not count towards that.
     is_relayed: bool,
+    /// Whether it has passed its first challenge, and waits only for its nodes to keep the certificate.
+    is_certified: bool,
     phase: Phase,
 }
 
@@ -274,8 +276,17 @@ impl Flights {
         let [silent, down] = [Duration::ZERO, SILENT_GRACE].map(|grace| self.down_nodes(grace, cx));
         // By lane, whether the first batch that is not yet masked is late.
         let (mut firsts, mut failed) = (BTreeMap::new(), BTreeSet::new());
-        for Attempt { batch, shape, to, began, is_congested, is_stalled, phase, .. } in
-            self.attempts.values_mut()
+        for Attempt {
+            batch,
+            shape,
+            to,
+            began,
+            is_congested,
+            is_stalled,
+            is_certified,
+            phase,
+            ..
+        } in self.attempts.values_mut()
         {
             let is_overdue = matches!(phase, Phase::Certifying(_))
                 && *began + self.timings[shape.timing_index()].whole * 2 + RELAY_SLACK <= cx.now;
@@ -284,6 +295,7 @@ impl Flights {
             match phase {
                 Phase::Abandoned | Phase::Kept => {}
                 _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),
+                Phase::Certifying(_) if *is_certified => {}
                 // The ledger's clock stands still while the verifiers do, and no lane would do better.
                 // But our reading of it can jump, so our own clock must agree.
                 Phase::Certifying(Moment { time, tick }) => {
@@ -480,14 +492,29 @@ impl Flights {
     }
 
     pub(super) fn unopened(&mut self, id: AttemptId, seat: usize, cx: &mut Context) {
-        if let Some(Attempt { to, phase: Phase::Certifying(_), .. }) = self.attempts.get(&id) {
-            cx.blame(to, [seat], Offence::Stall, "a node did not answer its first challenge");
+        if let Some(Attempt { to, phase: Phase::Certifying(_), is_certified, .. }) =
+            self.attempts.get(&id)
+        {
+            let trouble = match is_certified {
+                true => "a node did not keep a certificate",
+                false => "a node did not answer its first challenge",
+            };
+            cx.blame(to, [seat], Offence::Stall, trouble);
             self.abandon(to.lane, cx);
         }
     }
 
     pub(super) fn relayed(&mut self, id: AttemptId) {
         self.attempts.entry(id).and_modify(|attempt| attempt.is_relayed = true);
+    }
+
+    pub(super) fn certified(&mut self, id: AttemptId, cx: &Context) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        attempt.is_certified = true;
+        // The certificate can overtake the nodes' own replies.
+        if matches!(attempt.phase, Phase::Masking(_)) {
+            attempt.phase = Phase::Certifying(Moment { time: cx.now, tick: cx.tick });
+        }
     }
 
     pub(super) fn saved(&mut self, id: AttemptId, cx: &mut Context) {
@@ -574,6 +601,7 @@ impl Flights {
             is_stalled: false,
             is_closed: false,
             is_relayed: false,
+            is_certified: false,
             phase,
         };
         self.attempts.insert(attempt, sent);

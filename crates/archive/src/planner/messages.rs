@@ -143,10 +143,12 @@ pub enum Event {
     Sent { attempt: AttemptId, seat: usize, sent_bytes: usize },
     /// One node's answer. A signature has been checked against the request.
     Masked { attempt: AttemptId, seat: usize, answer: Result<(), MaskFailure> },
-    /// The relay got no good answer from one node to the first challenge.
+    /// One node gave the relay no good answer to the first challenge, or did not keep the certificate.
     Unopened { attempt: AttemptId, seat: usize },
     /// The relay has overtaken the nodes' own calls, and is passing on an answer to the first challenge.
     Relayed(AttemptId),
+    /// The verifiers have answered, and their certificate is on its way to the nodes.
+    Certified(AttemptId),
     /// The batch has its receipt.
     Saved(AttemptId),
     /// The ledger no longer knows whether it kept the batch.

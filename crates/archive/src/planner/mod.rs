@@ -209,6 +209,7 @@ impl Planner {
             Event::Masked { attempt, seat, answer } => flights.masked(attempt, seat, answer, cx),
             Event::Unopened { attempt, seat } => flights.unopened(attempt, seat, cx),
             Event::Relayed(attempt) => flights.relayed(attempt),
+            Event::Certified(attempt) => flights.certified(attempt, cx),
             Event::Saved(attempt) => flights.saved(attempt, cx),
             Event::Forgotten(attempt) => flights.forgotten(attempt, cx),
         }

@@ -314,3 +314,18 @@ async fn a_write_is_answered_although_the_nodes_of_its_forgotten_batch_never_ret
         rig.assert_holds(receipt, bytes).await;
     }
 }
+
+#[tokio::test]
+async fn a_file_has_no_receipt_until_all_three_nodes_keep_its_certificate() {
+    let rig = Rig::ready(3).await;
+    let node = rig.standin.world.borrow().nodes[0].clone();
+    rig.standin.change(|world| world.holds_seals = true);
+    rig.standin.direct(&node, Conduct::Forgetful);
+    let mut saving = pin!(rig.save("file", b"bytes"));
+    tokio::select! {
+        saved = &mut saving => panic!("it did not wait for the third node: {:?}", saved.err()),
+        () = until(|| saved_batches(&rig) > 1) => {}
+    }
+    rig.standin.direct(&node, Conduct::Honest);
+    rig.assert_holds(&saving.await.unwrap(), b"bytes").await;
+}

@@ -1,4 +1,5 @@
 //! Trips 2 to 4 of a batch in a lane, which a node makes for itself and the owner's relay for all three.
+//! Trip 6 passes on the marks that cover them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
 use protocol::calls::verifier::Endorsed;
+use protocol::calls::witness::Marks;
 use protocol::{Call, Certified, LaneTerms, Locked, Peer, TrafficClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -56,6 +58,25 @@ impl Network {
     pub async fn open_batch(&self, terms: &LaneTerms, open: &Open) -> Result<(), LaneError> {
         let enough = |taken: &[()]| (taken.len() >= terms.committee.quorum()).then_some(());
         self.collect_votes(terms, |_| open.clone(), enough).await
+    }
+
+    /// Our highest mark of each verifier, if we are a witness.
+    pub fn marks(&self) -> Marks {
+        let committee = self.0.committee.borrow();
+        let held = committee.verifiers.iter().map(|it| self.0.witness.get()?.mark_of(it.peer.key));
+        Marks(held.flatten().collect())
+    }
+
+    /// Adds another witness's [marks](Self::marks) to ours, and says whether all are now synced.
+    pub async fn keep_marks(&self, marks: &Marks) -> bool {
+        let Some(witness) = self.0.witness.get() else { return false };
+        let committee = self.0.committee.borrow().clone();
+        for mark in committee.verifiers.iter().filter_map(|it| marks.of(it.peer.key).next()) {
+            if mark.is_genuine(&self.genesis().key) {
+                witness.adopt(mark.clone());
+            }
+        }
+        witness.sync().await
     }
 
     /// Shows `settle` the votes so far after each new one. It fails once more than f have refused.

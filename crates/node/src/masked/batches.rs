@@ -3,8 +3,8 @@
 //! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
-//! Its certificate is a file of the same name in another folder, and is never synced. Nor is the
-//! owner's signed header, which lies beside that with the extension `header`.
+//! Its certificate is a file of the same name in another folder. Beside that lie its lock certificate
+//! and the owner's signed header, with the extensions `lock` and `header`. The header is never synced.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
@@ -23,7 +23,9 @@ use itertools::Itertools;
 use proof::{
     Batch, CHUNK_BYTES, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot,
 };
-use protocol::{BatchHeader, Certified, PadId, PlacedBatch, ReplicaId, Saved, SectorId, Signed};
+use protocol::{
+    BatchHeader, Certified, Locked, PadId, PlacedBatch, ReplicaId, Saved, SectorId, Signed,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,9 @@ use crate::store::{Replica, StoreError};
 const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
 const HEADER_EXTENSION: &str = "header";
+const LOCK_EXTENSION: &str = "lock";
+/// Of all that is kept for a batch in the folder of certificates.
+const EVIDENCE_EXTENSIONS: [&str; 3] = ["", HEADER_EXTENSION, LOCK_EXTENSION];
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
 
@@ -202,7 +207,7 @@ impl BatchStore {
         let read = |extension| {
             Some((extension, std::fs::read(certificate.with_extension(extension)).ok()?))
         };
-        let beside = ["", HEADER_EXTENSION].map(read);
+        let beside = EVIDENCE_EXTENSIONS.map(read);
         // Named by its contents, so that a damaged one is not copied anew at each start.
         let path = self.folder.join(format!("{NAME_PREFIX}{:.16}", blake3::hash(&bytes).to_hex()));
         let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
@@ -364,6 +369,24 @@ impl BatchStore {
         self.read_beside(key, HEADER_EXTENSION)
     }
 
+    /// Keeps a batch's lock certificate like its certificate.
+    pub(crate) fn keep_lock(&self, key: &BatchKey, lock: &Certified<Locked>) -> io::Result<()> {
+        self.keep_beside(key, LOCK_EXTENSION, lock)
+    }
+
+    pub(crate) fn lock_certificate(&self, key: &BatchKey) -> Option<Certified<Locked>> {
+        self.read_beside(key, LOCK_EXTENSION)
+    }
+
+    /// Makes a batch's two certificates durable, and fails if either is missing.
+    pub(crate) fn sync_certificates(&self, key: &BatchKey) -> Result<(), StoreError> {
+        let held = lock(&self.index).files.get(key).cloned().ok_or(StoreError::NotHeld)?;
+        let path = self.certificate_path(&held.path);
+        file::sync(&path)?;
+        file::sync(&path.with_extension(LOCK_EXTENSION))?;
+        Ok(file::sync(&self.certificates)?)
+    }
+
     fn keep_beside(
         &self,
         key: &BatchKey,
@@ -372,10 +395,12 @@ impl BatchStore {
     ) -> io::Result<()> {
         let Some(held) = lock(&self.index).files.get(key).cloned() else { return Ok(()) };
         file::ensure_folder(&self.certificates)?;
-        std::fs::write(
-            self.certificate_path(&held.path).with_extension(extension),
-            codec::encode(proof),
-        )
+        let path = self.certificate_path(&held.path).with_extension(extension);
+        // A repeat must not empty a file that has been synced.
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let bytes = codec::encode(proof);
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)
     }
 
     fn read_beside<T: DeserializeOwned>(&self, key: &BatchKey, extension: &str) -> Option<T> {
@@ -554,8 +579,9 @@ impl BatchStore {
         drop(index);
         for held in files {
             remove_with_marker(&held.path);
-            file::remove(&self.certificate_path(&held.path));
-            file::remove(&self.certificate_path(&held.path).with_extension(HEADER_EXTENSION));
+            for extension in EVIDENCE_EXTENSIONS {
+                file::remove(&self.certificate_path(&held.path).with_extension(extension));
+            }
         }
         keys
     }

@@ -1,5 +1,8 @@
 //! Keeping each masked batch's certificate until its segment is sealed.
 //!
+//! The owner brings it before it acknowledges the batch, since verifiers may be unable to sign again.
+//! The node fetches any that an owner did not live to bring.
+//!
 //! A segment's data root is over all its batches. So if this disk is one day put back from a backup
 //! that has only the first of them, and is the last copy, their certificates show that they were
 //! saved. The owner then [lists](ListCertified) those, and saves their files again. For a batch whose
@@ -12,9 +15,10 @@ use std::sync::Arc;
 use daemon::blocking;
 use futures::{StreamExt, stream};
 use net::Principal;
+use protocol::calls::lanes::KeepReceipt;
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::{ListCertified, ListHeaders};
-use protocol::{BatchHeader, Certified, LaneId, PublicKey, ReplicaId, Saved, Signed};
+use protocol::{BatchHeader, Certified, Contents, LaneId, PublicKey, ReplicaId, Saved, Signed};
 use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
@@ -23,6 +27,39 @@ use crate::masked::{BatchKey, BatchStore};
 const CONCURRENT_FETCHES: usize = 4;
 
 impl TailKeeper {
+    /// Returns once all the evidence of a batch's receipt would outlast a power cut.
+    pub(crate) async fn keep_receipt(
+        self: Arc<Self>,
+        caller: PublicKey,
+        KeepReceipt { certificate, marks }: KeepReceipt,
+    ) -> Result<(), NodeError> {
+        let Saved { sector, contents: Contents::Batch(placed), replicas, .. } =
+            certificate.statement
+        else {
+            return Err(NodeError::Invalid);
+        };
+        let own = replicas.iter().find(|it| it.node == self.key()).ok_or(NodeError::Invalid)?;
+        let replica = ReplicaId { sector, number: own.number };
+        let held = self.masked.batches.in_segment(replica, placed.segment);
+        let Some(held) = held.into_iter().find(|it| it.key.placed == placed) else {
+            // Masked pages go only once the ledger certifies their segment.
+            let sealed = self.store.segment(replica, placed.segment);
+            return sealed.map(drop).ok_or(NodeError::NotFound);
+        };
+        (held.replica.owner == caller).then_some(()).ok_or(NodeError::Unauthorised)?;
+        let (turn, keeper) = (self.masking.turn(caller).await?, self.clone());
+        let keep = blocking(move || {
+            let (_turn, batches) = (turn, &keeper.masked.batches);
+            if !certificate.is_genuine(&keeper.network.genesis().key) {
+                return Err(NodeError::Invalid);
+            }
+            batches.keep_certificate(&held.key, &certificate).map_err(|_| NodeError::Disk)?;
+            Ok(batches.sync_certificates(&held.key)?)
+        });
+        let (kept, has_marks) = tokio::join!(keep, self.network.keep_marks(&marks));
+        kept.and(has_marks.then_some(()).ok_or(NodeError::Disk))
+    }
+
     /// Fetches the certificate of each batch of a segment, once it is known to be saved.
     pub(super) async fn keep_certificates(&self, replica: ReplicaId, segment: u32) -> Infallible {
         let mut kept = HashSet::new();
@@ -44,6 +81,10 @@ impl TailKeeper {
 
     /// Returns the batch if its certificate is now on the disk.
     async fn fetch_certificate(&self, key: BatchKey) -> Option<BatchKey> {
+        let masked = self.masked.clone();
+        if blocking(move || masked.batches.certificate(&key)).await.is_some() {
+            return Some(key);
+        }
         let certificate = self
             .network
             .fetch_batch_certificate(key.replica.sector, key.placed, || {})

@@ -159,8 +159,18 @@ impl TailKeeper {
         let (key, masked) = (key_of(lane, &header), self.masked.clone());
         masked.batches.note_challenge(&key);
         let targets = lane.terms.first_challenge(lane.seat, header.batch, &lock.signature);
-        let open = move || targets.iter().map(|it| masked.open_leaf(&key, it.leaf)).try_collect();
-        Ok(Open { lock, seat: lane.seat as u8, openings: blocking(open).await? })
+        let (seat, throttle) = (lane.seat as u8, self.throttle.clone());
+        let open = move || {
+            if let Err(error) = masked.batches.keep_lock(&key, &lock)
+                && throttle.allows("lock", key.replica)
+            {
+                tracing::warn!(replica = %key.replica, %error, "cannot keep a lock certificate");
+            }
+            let openings =
+                targets.iter().map(|it| masked.open_leaf(&key, it.leaf)).try_collect()?;
+            Ok(Open { lock, seat, openings })
+        };
+        blocking(open).await
     }
 
     fn are_checks_behind(&self) -> bool {

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
-use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
+use commonware_cryptography::bls12381::primitives::{group::Share, sharing::Mode, variant::MinSig};
 use commonware_utils::N3f1;
 use daemon::lock;
 use futures::future::join_all;
@@ -46,6 +46,8 @@ struct Rig {
     book: Arc<Mutex<Book>>,
     genesis: Genesis,
     verifier: SecretKey,
+    /// It signs for the whole network.
+    share: Share,
     owner: SecretKey,
     /// The headers that the owner has signed, by their segment and end page.
     headers: Mutex<HashMap<(u32, u32), BatchHeader>>,
@@ -92,9 +94,17 @@ impl Rig {
         let json = serde_json::to_vec(&genesis).unwrap();
         std::fs::write(folder.path().join("network.json"), json).unwrap();
         let nodes = (0..4).map(|number| Member::new(&folder, number)).collect();
-        let owner = SecretKey::generate();
-        let mut rig =
-            Self { folder, book, genesis, verifier, owner, nodes, headers: Mutex::default() };
+        let (owner, share) = (SecretKey::generate(), shares[0].clone());
+        let mut rig = Self {
+            folder,
+            book,
+            genesis,
+            verifier,
+            share,
+            owner,
+            nodes,
+            headers: Mutex::default(),
+        };
         rig.open_sector();
         for node in 0..4 {
             rig.edit_tails(node, |tails| tails.seal = Some(rig.genesis.profile.seal));

@@ -1,7 +1,9 @@
 //! The owner's side of a lane.
 
 use proof::Batch;
-use protocol::calls::lanes::MaskBatch;
+use protocol::calls::lanes::{KeepReceipt, MaskBatch};
+use protocol::calls::witness::{LogMark, Marks};
+use protocol::threshold::SignatureShare;
 
 use super::*;
 
@@ -89,6 +91,25 @@ impl Rig {
             pad: pad_of(header.lane.segment),
             commitment: signed.statement.commitment,
         })
+    }
+
+    /// Waits until a batch has been opened, and returns what its owner then brings.
+    pub(crate) async fn receipt_of(&self, masked: &Masked) -> KeepReceipt {
+        let (network, PlacedBatch { segment, batch }) = (&self.genesis.key, masked.placed);
+        let header = lock(&self.headers)[&(segment, batch.end_page())];
+        let is_opened =
+            || self.book().opened.iter().any(|it| it.lock.statement.chain.headers == header.hash());
+        until(async || is_opened()).await;
+        let batch =
+            LaneBatch { batch, is_last: header.is_last, commitments: [masked.commitment; 3] };
+        let statement = self.book().lanes[&lane(segment)].saved(&batch);
+        let shares = [SignatureShare::new(&statement, network, &self.share)];
+        let signature = network.combine(&statement, &shares, 1).unwrap();
+        let mark = LogMark { writes: header.index.into(), ..LogMark::default() };
+        KeepReceipt {
+            certificate: Certified { statement, signature },
+            marks: Marks(vec![Signed::new(mark, network, &self.verifier)]),
+        }
     }
 
     /// Whether node 0 turns a lane's first batch away as busy. The bytes are wrong, so it keeps none.

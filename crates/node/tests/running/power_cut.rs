@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use proof::CHUNK_BYTES;
+use protocol::calls::witness::RecallMark;
 
 use super::*;
 
@@ -103,23 +104,51 @@ fn latest_image() -> usize {
     lock(&WATCH).as_ref().unwrap().images.len() - 1
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_power_cut_at_any_moment_loses_nothing_that_was_signed_for_or_committed() {
+/// A node makes a missing data folder only beside its key.
+fn move_to(config: &mut Config, home: &Path) {
+    fs::copy(&config.key_file, home.join("key")).unwrap();
+    (config.data_dir, config.key_file) = (home.join("data"), home.join("key"));
+}
+
+/// A rig whose node 0 has its syncs watched, and that node's home.
+async fn watched_rig() -> (Rig, PathBuf) {
     let mut rig = Rig::start().await;
     rig.stop_and_wait(0).await;
     let root = rig.folder.path().canonicalize().unwrap().join("watched");
     fs::create_dir(&root).unwrap();
     *lock(&WATCH) = Some(Watch { root: root.clone(), images: Vec::new(), seen: HashMap::new() });
-    // A node makes a missing data folder only beside its key.
-    let key_file = rig.nodes[0].config.key_file.clone();
-    let move_to = |config: &mut Config, home: &Path| {
-        (config.data_dir, config.key_file) = (home.join("data"), home.join("key"));
-        fs::copy(&key_file, &config.key_file).unwrap();
-    };
     move_to(&mut rig.nodes[0].config, &root);
     rig.restart(0).await;
     until(async || rig.free_pads(0).await == PADS).await;
+    (rig, root)
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_evidence_of_a_receipt_outlasts_a_power_cut_right_after_it() {
+    let (mut rig, root) = watched_rig().await;
+    rig.book().locks = true;
+    let masked = rig.mask(0, full_batch(0)).await.unwrap();
+    let receipt = rig.receipt_of(&masked).await;
+    let mut forged = receipt.clone();
+    forged.certificate.statement.ends.0 += 1;
+    assert_eq!(rig.call(&rig.verifier, 0, receipt.clone()).await, Err(NodeError::Unauthorised));
+    rig.call(&rig.owner, 0, receipt.clone()).await.unwrap();
+    assert_eq!(rig.call(&rig.owner, 0, forged).await, Err(NodeError::Invalid));
+    let image = lock(&WATCH).take().unwrap().images.pop().unwrap();
+    rig.stop_and_wait(0).await;
+
+    let left = root.with_file_name("cut");
+    image.write_out(root.metadata().unwrap().ino(), &left);
+    move_to(&mut rig.nodes[0].config, &left);
+    rig.restart(0).await;
+    let listed = rig.call(&rig.owner, 0, ListCertified { sector: SECTOR, segment: 0 }).await;
+    assert_eq!(listed, Ok(vec![receipt.certificate]));
+    assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), receipt.marks.0.first());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_at_any_moment_loses_nothing_that_was_signed_for_or_committed() {
+    let (mut rig, root) = watched_rig().await;
     let masked = rig.mask(0, full_batch(0)).await.unwrap();
     let signed = latest_image();
     rig.complete(0, &[masked]).await;

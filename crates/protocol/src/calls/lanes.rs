@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::node::{MAX_BULK_BYTES, NodeError};
 use super::verifier::Endorsed;
+use super::witness::Marks;
 use super::{asks, call};
 use crate::{
-    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Signed,
+    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Saved, Signed,
     TrafficClass,
 };
 
@@ -72,6 +73,19 @@ call!(Open, "verifier/open/1" => Result<(), LaneError>,
 pub struct ShowLock(pub Certified<Locked>);
 
 call!(ShowLock, "node/show-lock/1" => Result<Open, NodeError>);
+
+/// Trip 6. The reply, which the owner awaits before it acknowledges anything, says that the node has
+/// synced all this and the batch's lock certificate. Any one node can then show that the batch was
+/// saved, whatever the owner and the verifiers forget.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeepReceipt {
+    /// The batch's certificate.
+    pub certificate: Certified<Saved>,
+    /// The owner's marks, which cover the votes behind it.
+    pub marks: Marks,
+}
+
+call!(KeepReceipt, "node/keep-receipt/1" => Result<(), NodeError>);
 
 /// Why one verifier did not vote. None of these is the network's word.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -178,7 +178,7 @@ call!(ListCertified, "node/certified/1" => Result<Vec<Certified<Saved>>, NodeErr
     MAX_REPLY_BYTES: usize = 8 << 20);
 
 /// Like [`ListCertified`], for the headers that the owner itself signed. A node has those before the
-/// receipt is made, and the certificates only afterwards.
+/// certificate is made.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ListHeaders(pub LaneId);
 

@@ -1,0 +1,23 @@
+# A rebuild could not certify a batch that had a receipt
+
+**Who found it.** The project's own check, in [its scenario `signers`](promise-check.md#the-runs-on-lanes).
+
+**How it showed.** A catalogue was lost just after a receipt. One signer had lost its journal, one holder was down, and no third operator was up. The files gave errors, although two replicas were sound.
+
+**The cause.** Only the gateway and the lab had the certificate when the lab got its answer. Nodes fetched it up to two slots later, never synced it, and did not fetch it at all for a batch that fills its segment.
+
+**The fix.** The gateway sends the certificate to the three nodes with `node/keep-receipt/1`, and answers only when all three have synced it. A node that fails to is treated like one that misses its first challenge, so the batch goes to another lane.
+Any copy of a node's disk from after the answer therefore has the certificate too, even a snapshot of the bare device.
+
+| rejected | why |
+|---|---|
+| Nodes fetch each certificate at once | The lab still has its receipt first |
+| Wait for one or two nodes | The third may be the one that survives |
+| Verifiers sign for a batch that they did not see challenged | A certificate would no longer show that three replicas passed |
+| The catalogue holds files that have no certificate | Receipts, copies and renewals all assume one |
+
+**The tests.** `a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify`, `a_file_has_no_receipt_until_all_three_nodes_keep_its_certificate` and `the_evidence_of_a_receipt_outlasts_a_power_cut_right_after_it`.
+
+**The cost.** Every receipt takes one more round trip to its slowest node, and waits there for a signature's check and three syncs in a row. Nodes no longer ask the verifiers for those certificates.
+
+**What remains.** A node of release 0.2.0 does not know the call, and is not waited for. Nor are the nodes of a batch that a gateway finds saved after a crash. Both fetch the certificate as before.
