@@ -28,12 +28,12 @@ const FILE: &str = "witnesses.json";
 /// How many nodes a starting verifier asks at once.
 const NODES_AT_ONCE: usize = 256;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
-const ASK_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// A running gateway calls each verifier at least this often while it gets no answer.
 const GATEWAYS_CALL_WITHIN: Duration = Duration::from_secs(2);
 /// How long a verifier that may be on a fork looks for others that are not.
 const DOUBT_PATIENCE: Duration = Duration::from_secs(30);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The lowest are kept, since those are checked first, and the highest, which shows the shortest
 /// rollback. Witnesses show the others again.
 const MAX_UNCHECKED: usize = 64;
@@ -86,6 +86,11 @@ impl Witnesses {
     /// Whether we may answer from the block at this height.
     pub(crate) fn allow(&self, height: u64) -> bool {
         height >= self.height() && !self.is_in_doubt.load(Ordering::Relaxed)
+    }
+
+    /// Whether every mark that we have been shown is dealt with.
+    pub(crate) fn are_all_checked(&self) -> bool {
+        lock(&self.unchecked).is_empty()
     }
 
     /// Signs a mark on a block that we are about to answer from.
@@ -243,7 +248,7 @@ async fn consult_nodes(shared: &Shared) {
 }
 
 /// Collects the marks of the nodes that have yet to be heard.
-async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashSet<PublicKey>) {
+pub(crate) async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashSet<PublicKey>) {
     let client = shared.network.client();
     let ask = async |node: &Peer| (node.key, client.call(node, &RecallMark, ASK_TIMEOUT).await);
     let calls = Vec::from_iter(nodes.iter().filter(|node| !heard.contains(&node.key)).map(ask));

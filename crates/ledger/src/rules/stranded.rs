@@ -9,7 +9,7 @@
 use proof::Commitment;
 use protocol::calls::report::Standing;
 use protocol::{
-    LaneBatch, LaneId, MAX_BATCHES_AHEAD, PublicKey, REPLICAS, Rejection, SectorId, StoredBatch,
+    LaneBatch, LaneId, MAX_BATCHES_AHEAD, Peer, PublicKey, Rejection, SectorId, StoredBatch,
 };
 
 use super::require;
@@ -25,6 +25,16 @@ impl Ledger {
     /// Whether a handover must wait, because some lane has yet to get this committee's tips.
     pub fn needs_committee(&self) -> bool {
         self.lanes().any(|lane| lane.stranded.is_none())
+    }
+
+    /// An unclosed lane's nodes with their seats, but for any that is leaving and has fallen silent.
+    pub fn awaited_nodes(&self, id: LaneId) -> impl Iterator<Item = (usize, Peer)> {
+        let seats = self.lane(id).map(|_| self.tables.sectors[id.sector].seats);
+        seats.into_iter().flatten().enumerate().filter_map(|(seat, holder)| {
+            let node = &self.tables.nodes[holder.node()];
+            let is_gone = node.standing == Standing::Leaving && node.is_away(self.profile());
+            (!is_gone).then(|| (seat, self.peer(holder.node())))
+        })
     }
 
     pub(super) fn review_stranded_lanes(&mut self) {
@@ -99,12 +109,7 @@ impl Ledger {
 
     fn close_if_agreed(&mut self, id: LaneId) {
         let Some(stranded) = self.tables.lanes[id.sector].stranded.clone() else { return };
-        let is_awaited = |seat: usize| {
-            let node = &self.tables.nodes[self.tables.sectors[id.sector].seats[seat].node()];
-            let is_gone = node.standing == Standing::Leaving && node.is_away(self.profile());
-            stranded.lists[seat].is_none() && !is_gone
-        };
-        if (0..REPLICAS).any(is_awaited) {
+        if self.awaited_nodes(id).any(|(seat, _)| stranded.lists[seat].is_none()) {
             return;
         }
         self.take_listed(id, &stranded, stranded.lists().count().max(FEWEST_LISTS));

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use super::journal::Journal;
-use super::{Change, Voter};
+use super::{Change, Voter, recall};
 use crate::shared::{Head, Shared};
 use crate::votes;
 
@@ -137,6 +137,11 @@ pub(crate) async fn keep_synced(shared: &Arc<Shared>) -> FileError {
 
 /// Submits the voter's votes, and never returns.
 pub(crate) async fn keep_voting(shared: Arc<Shared>) {
+    recall::doubt_unclosed_lanes(&shared).await;
+    tokio::join!(recall::hear_their_nodes(&shared), submit_votes(&shared));
+}
+
+async fn submit_votes(shared: &Shared) {
     let (lanes, mut heads) = (&shared.lanes, shared.head.subscribe());
     loop {
         let poll = |voter: &mut Voter, head: &Head| {

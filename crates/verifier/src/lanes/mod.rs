@@ -7,6 +7,7 @@ mod checks;
 mod driver;
 mod journal;
 mod lane;
+mod recall;
 #[cfg(test)]
 mod tests;
 mod voter;

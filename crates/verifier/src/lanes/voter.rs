@@ -1,6 +1,6 @@
 //! One verifier's votes in all lanes, with no I/O and no clock of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ledger::{Lane, Ledger};
@@ -38,6 +38,8 @@ pub struct Voter {
     lanes: BTreeMap<LaneId, LaneVotes>,
     changes: Vec<Change>,
     announce_at: Option<Instant>,
+    /// The lanes in which we may have lost votes without knowing it, and so give no tip.
+    pub(super) unwitnessed: BTreeSet<LaneId>,
 }
 
 impl Voter {
@@ -47,8 +49,14 @@ impl Voter {
         journal: u64,
         records: impl IntoIterator<Item = (LaneId, Record)>,
     ) -> Self {
-        let mut voter =
-            Self { me, journal, lanes: BTreeMap::new(), changes: Vec::new(), announce_at: None };
+        let mut voter = Self {
+            me,
+            journal,
+            lanes: BTreeMap::new(),
+            changes: Vec::new(),
+            announce_at: None,
+            unwitnessed: BTreeSet::new(),
+        };
         records.into_iter().for_each(|(id, record)| voter.apply(id, record));
         voter
     }
@@ -171,7 +179,7 @@ impl Voter {
         if !self.lanes[&id].is_frozen {
             self.record(id, Record::Froze);
         }
-        if lane.has_tip(seat) {
+        if lane.has_tip(seat) || self.unwitnessed.contains(&id) {
             return None;
         }
         self.votes(id).tip(now, &lane.chain)

@@ -1,0 +1,66 @@
+//! Ruling out, lane by lane, that a restart has taken back our votes.
+//!
+//! Only a lane's owner and its three nodes witness its latest receipt, so no share of all nodes is sure
+//! to include one. A tip that lacked such a batch could close the lane without it.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Instant;
+
+use protocol::LaneId;
+use tokio::time::sleep;
+
+use super::Voter;
+use crate::shared::{Head, Shared};
+use crate::witnesses::{ASK_PAUSE, WARNING_INTERVAL, ask_nodes};
+
+/// Waits for a seat, and withholds the tip of every lane that an earlier run may have voted in.
+pub(super) async fn doubt_unclosed_lanes(shared: &Shared) {
+    let mut heads = shared.head.subscribe();
+    let doubt = |voter: &mut Voter, head: &Head| {
+        voter.unwitnessed = head.ledger.lanes().map(|lane| lane.terms.id).collect();
+    };
+    while shared.step_in_lanes(doubt).is_none() {
+        _ = heads.changed().await;
+    }
+}
+
+/// Returns once no tip is withheld. All of a lane's nodes are asked, and one reply is enough, since
+/// each has synced the marks that cover every receipt.
+pub(super) async fn hear_their_nodes(shared: &Shared) {
+    let (mut heard, mut warned) = (HashSet::new(), Instant::now());
+    loop {
+        // A mark that has yet to be checked may still cost us the journal.
+        let is_settled = shared.witnesses.are_all_checked();
+        let release = |voter: &mut Voter, Head { ledger, .. }: &Head| {
+            let is_unheard = |&id: &LaneId| {
+                ledger.awaited_nodes(id).next().is_some()
+                    && ledger.awaited_nodes(id).all(|(_, node)| !heard.contains(&node.key))
+            };
+            voter.unwitnessed.retain(|id| !is_settled || is_unheard(id));
+            voter.unwitnessed.clone()
+        };
+        let before = heard.len();
+        if let Some((lanes, head)) = shared.step_in_lanes(release) {
+            shared.lanes.vote_soon();
+            let Some(first) = lanes.first() else { return };
+            let nodes = lanes.iter().flat_map(|&id| head.ledger.awaited_nodes(id));
+            let nodes: HashMap<_, _> = nodes.map(|(_, node)| (node.key, node)).collect();
+            if warned.elapsed() > WARNING_INTERVAL {
+                warned = Instant::now();
+                let nodes = head.ledger.awaited_nodes(*first).map(|(_, it)| it.key.to_string());
+                tracing::warn!(
+                    lanes = lanes.len(),
+                    sector = %first.sector,
+                    nodes = Vec::from_iter(nodes).join(" "),
+                    "this verifier helps to close a lane from before its start only once one of the \
+                     lane's nodes answers: start one. If all three are gone for good, evict them"
+                );
+            }
+            drop(head);
+            ask_nodes(shared, &Vec::from_iter(nodes.into_values()), &mut heard).await;
+        }
+        if heard.len() == before {
+            sleep(ASK_PAUSE).await;
+        }
+    }
+}
