@@ -3,18 +3,19 @@
 use std::fs;
 
 use cheat::Payer;
+use client::Network;
 use futures::future::join_all;
-use protocol::Profile;
-use rig::{Process, Ran, Setup, small_profile, wait_for_some};
+use protocol::calls::lanes::{EndOfLane, KeepReceipt, MaskBatch};
+use protocol::{Action, LaneTerms, Profile};
+use rig::{PATIENCE, Process, Ran, Rig, Setup, small_profile, wait_for, wait_for_some};
 
 use crate::cheating_lanes::kept;
-use crate::cheating_tails::LONG_WINDOW_SLOTS;
+use crate::cheating_tails::{LONG_WINDOW_SLOTS, placed};
 use crate::rollbacks::swap;
 use crate::verifiers::wait_until_it_answers;
 
-#[tokio::test]
-#[should_panic(expected = "the lane closed without a batch that has a receipt")]
-async fn a_lane_keeps_its_receipt_though_only_its_own_nodes_could_show_the_rollback() {
+/// A lane with a receipt that the verifiers have forgotten, and whose nodes are all away.
+async fn forgotten_receipt() -> (Rig, Payer, LaneTerms, MaskBatch) {
     let profile = Profile { window_slots: LONG_WINDOW_SLOTS, ..small_profile() };
     let rig = Setup { profile, nodes: 10, ..Setup::default() }.start().await;
     rig.gateways()[0].stop().await;
@@ -33,6 +34,14 @@ async fn a_lane_keeps_its_receipt_though_only_its_own_nodes_could_show_the_rollb
         payer.has_receipt(&batch).await.then_some((terms, batch))
     })
     .await;
+    // The payer itself stays no witness.
+    let owner = Network::new(rig.network().genesis().clone(), payer.network.key());
+    owner.witness_in(&rig.path(""));
+    let certificate = owner.certify_batch(terms.id.sector, placed(&batch)).await.unwrap();
+    let receipt = KeepReceipt { certificate, marks: owner.marks() };
+    for node in &terms.nodes {
+        _ = owner.client().call(&node.peer, &receipt, PATIENCE).await;
+    }
 
     join_all(verifiers.iter().chain(&rig.nodes()).map(Process::kill)).await;
     swap(&rig, &["secrets"], "latest", "snapshot");
@@ -44,6 +53,43 @@ async fn a_lane_keeps_its_receipt_though_only_its_own_nodes_could_show_the_rollb
     join_all(verifiers.iter().chain(&others).map(Process::restart)).await;
     join_all(verifiers.iter().map(|it| wait_until_it_answers(&rig, it))).await;
 
+    _ = payer.network.submit(Action::Freeze(terms.id)).await;
+    let are_waiting = async || {
+        let end = payer.network.ask(&EndOfLane(terms.id), rig.profile().deadline()).await;
+        assert!(end.is_err(), "the lane closed without a batch that has a receipt");
+        verifiers.iter().all(|it| it.log().contains("once one of the lane's nodes answers"))
+    };
+    wait_for("the verifiers to ask for the lane's nodes", are_waiting).await;
+    (rig, payer, terms, batch)
+}
+
+#[tokio::test]
+async fn a_lane_keeps_its_receipt_though_only_its_own_nodes_could_show_the_rollback() {
+    let (rig, payer, terms, batch) = forgotten_receipt().await;
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
+    let witness = rig.process(&terms.nodes[0].peer.key);
+    witness.restart().await;
+    let have_stopped = async || verifiers.iter().filter(|it| it.pid().is_none()).count() >= 2;
+    wait_for("that node to show the rollback", have_stopped).await;
+
+    join_all(verifiers.iter().chain(&nodes).filter(|it| it.pid().is_some()).map(Process::kill))
+        .await;
+    swap(&rig, &["secrets"], "fork", "latest");
+    verifiers.iter().for_each(Process::empty_data_dir);
+    nodes.iter().for_each(|node| _ = fs::remove_file(node.data_dir.join("log-mark.json")));
+    join_all(verifiers.iter().chain(&nodes).map(Process::restart)).await;
+    let payer =
+        Payer { network: Network::new(rig.network().genesis().clone(), payer.network.key()) };
     let end = payer.close_lane(terms.id).await;
     assert_eq!(end, kept(&[&batch]), "the lane closed without a batch that has a receipt");
+}
+
+#[tokio::test]
+async fn such_a_lane_closes_once_its_nodes_are_evicted() {
+    let (rig, payer, terms, _) = forgotten_receipt().await;
+    for node in &terms.nodes {
+        let evict = ["treasury", "evict", &node.peer.key.to_string()];
+        wait_for("a window of silence", async || rig.cli(evict).await.succeeded).await;
+    }
+    assert_eq!(payer.close_lane(terms.id).await, kept(&[]));
 }
