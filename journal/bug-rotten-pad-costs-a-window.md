@@ -1,6 +1,4 @@
-# Rot in a lent pad costs an honest node a window
-
-This bug is open.
+# Rot in a lent pad cost an honest node a window
 
 **Who found it.** The project's own record [admitted it](sampled-masked-copies.md), and an independent tester, a model, reproduced it.
 
@@ -8,6 +6,17 @@ This bug is open.
 
 **The cause.** Each opening of a masked batch includes a page of its pad. Sealing a pad again takes longer than a deadline by design, and a verifier cannot tell a rotten pad from one that was dropped to save room.
 
-**What a fix needs.** Parity or a second copy of each lent pad would cover small rot, for more room and more writes. Nothing on the node can cover the loss of all its copies. No fix has been tried.
+**The fix.** At a lane's first batch, a node makes a second copy of its pad. Any read that the pad fails goes to that copy, while the pad is sealed again. The copy is deleted with the masked batches.
 
-**The test.** `a_sound_masked_batch_is_proved_although_its_pad_has_just_rotted` is expected to fail.
+| rejected | why |
+|---|---|
+| Parity | It does not cover a pad that is wholly overwritten or deleted |
+| Keep lent pads in memory | That takes gigabytes |
+| Work out the pad from a peer's plaintext | It would help a node that drops its pads to answer in time |
+| Set more room aside | Every node would lend a third fewer pads |
+
+**The tests.** `a_sound_masked_batch_is_proved_although_its_pad_has_just_rotted`, and `a_rotten_pad_that_masks_a_batch_is_sealed_again_and_faults_nobody`, which is as strict again as it was in release 0.1.
+
+**The cost.** A node writes one more segment for each lane, without a sync, while the verifiers vote on its first batch.
+
+**What remains.** The copies borrow the room that is set aside for batches. So once batches fill over half of that room, some pads have no copy. Rot in both copies still costs a window, as rot in the batch itself does.

@@ -258,14 +258,10 @@ async fn rotten_pads_are_sealed_again_and_nothing_is_masked_with_them_meanwhile(
 
 /// An opening shows part of the pad, so a slot may draw this one before it is mended.
 #[tokio::test]
-async fn a_rotten_pad_that_masks_a_batch_is_sealed_again_and_costs_at_most_its_openings() {
+async fn a_rotten_pad_that_masks_a_batch_is_sealed_again_and_faults_nobody() {
     let rig = start(3, 40).await;
     outlast_rotten_pads(&rig, vec![save(&rig, "masked before", 9000).await], async {}).await;
-    let node = &rig.nodes()[0];
-    assert_nobody_faulted_but(&rig, &[node]).await;
-    for in_a_window in faults(&rig, node).await {
-        assert_eq!(Faults { unopened: 0, ..in_a_window }, Faults::default());
-    }
+    assert_nobody_faulted_but(&rig, &[]).await;
 }
 
 /// Rots all of the first node's pads, awaits `then`, and saves one more file.

@@ -25,6 +25,7 @@ use crate::rot::Quarantine;
 use crate::store::{Replica, SetAside, Store, StoreError};
 
 const PADS_FOLDER: &str = "pads-1";
+const SPARE_PADS_FOLDER: &str = "spare-pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
 const CERTIFICATES_FOLDER: &str = "certificates-1";
 
@@ -56,7 +57,8 @@ impl MaskedStore {
     ) -> io::Result<Self> {
         let layout = store.layout();
         let quarantine = || Quarantine::in_folder(data_dir);
-        let pads = PadStore::new(data_dir.join(PADS_FOLDER), layout.segment_bytes(), quarantine());
+        let [pads, spares] = [PADS_FOLDER, SPARE_PADS_FOLDER].map(|it| data_dir.join(it));
+        let pads = PadStore::new(pads, spares, layout.segment_bytes(), quarantine());
         let certificates = data_dir.join(CERTIFICATES_FOLDER);
         let batches = BatchStore::new(data_dir.join(BATCHES_FOLDER), certificates, quarantine());
         let masked = Self { pads, batches, layout, store, network, node };
@@ -113,6 +115,21 @@ impl MaskedStore {
     /// Whether batches take more than the room that came with the pads.
     pub(crate) fn is_over_its_reserve(&self) -> bool {
         self.batch_segments() > self.pads.keys().len() as u64
+    }
+
+    /// Makes a spare copy of a pad that has begun to mask batches.
+    pub(crate) fn keep_spare_pad(&self, key: PadKey) -> io::Result<()> {
+        self.trim_spare_pads();
+        self.pads.keep_spare(key, self.room_for_spares())
+    }
+
+    pub(crate) fn trim_spare_pads(&self) {
+        self.pads.trim_spares(|| self.batches.pads_in_use(), self.room_for_spares());
+    }
+
+    /// Spare copies only borrow the room that is set aside for batches.
+    fn room_for_spares(&self) -> usize {
+        self.pads.keys().len().saturating_sub(self.batch_segments() as usize)
     }
 
     fn batch_segments(&self) -> u64 {

@@ -1,6 +1,9 @@
 //! Pads on disk, one to a file. A pad can always be sealed again, so losing one loses no data.
+//!
+//! But that takes longer than a deadline, and every opening of a batch shows a page of its pad. So a
+//! pad in use has a spare copy, which is never synced, and is read only if the pad fails.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -56,13 +59,29 @@ pub(crate) struct PadStore {
     segment_bytes: usize,
     quarantine: Quarantine,
     pads: Mutex<HashMap<PadKey, Pad>>,
+    spares_folder: PathBuf,
+    /// The pads that have a spare copy, oldest first.
+    spares: Mutex<Vec<PadKey>>,
     /// The most recently used first.
     trees: Mutex<VecDeque<(PadKey, Arc<DataTree>)>>,
 }
 
 impl PadStore {
-    pub(super) fn new(folder: PathBuf, segment_bytes: usize, quarantine: Quarantine) -> Self {
-        Self { folder, segment_bytes, quarantine, pads: Mutex::default(), trees: Mutex::default() }
+    pub(super) fn new(
+        folder: PathBuf,
+        spares_folder: PathBuf,
+        segment_bytes: usize,
+        quarantine: Quarantine,
+    ) -> Self {
+        Self {
+            folder,
+            segment_bytes,
+            quarantine,
+            pads: Mutex::default(),
+            spares_folder,
+            spares: Mutex::default(),
+            trees: Mutex::default(),
+        }
     }
 
     /// Takes up the pads in the folder, beside those that are already known.
@@ -72,6 +91,11 @@ impl PadStore {
                 tracing::error!(%error, path = %path.display(), "cannot read a pad");
             }
         }
+        let (mut keys, found) = (self.keys(), file::list(&self.spares_folder)?);
+        keys.retain(|&key| found.contains(&self.spare_path(key)));
+        let is_orphan = |path: &&PathBuf| keys.iter().all(|&key| self.spare_path(key) != **path);
+        found.iter().filter(is_orphan).for_each(|path| file::remove(path));
+        *lock(&self.spares) = keys;
         Ok(())
     }
 
@@ -131,19 +155,44 @@ impl PadStore {
         file::remove(&self.path(key));
     }
 
+    /// Makes a spare copy of a pad, unless there are `most` already.
+    pub(super) fn keep_spare(&self, key: PadKey, most: usize) -> io::Result<()> {
+        let mut spares = lock(&self.spares);
+        if spares.contains(&key) || spares.len() >= most {
+            return Ok(());
+        }
+        spares.push(key);
+        drop(spares);
+        file::ensure_folder(&self.spares_folder)?;
+        // `fs::copy` may share the blocks, and so their rot.
+        std::fs::write(self.spare_path(key), std::fs::read(self.path(key))?)
+    }
+
+    /// Deletes the spare copies of pads that are not `in_use`, and the newest beyond `most`.
+    pub(super) fn trim_spares(&self, in_use: impl FnOnce() -> HashSet<PadKey>, most: usize) {
+        let mut spares = lock(&self.spares);
+        let in_use = in_use();
+        let mut surplus = Vec::from_iter(spares.extract_if(.., |key| !in_use.contains(key)));
+        let kept = most.min(spares.len());
+        surplus.extend(spares.drain(kept..));
+        surplus.into_iter().for_each(|key| file::remove(&self.spare_path(key)));
+    }
+
     /// Some chunks of a pad, checked against its root, and their proof.
     pub(crate) fn read(
         &self,
         key: PadKey,
         chunks: Range<u32>,
     ) -> Result<(Vec<u8>, RangeProof), StoreError> {
-        self.noting_damage(key, |pad| {
-            let tree = self.tree(key, pad)?;
+        self.read_either_copy(key, |pad, path| {
+            let tree = self.tree(key, pad, path)?;
             let proof = tree.prove(chunks.clone()).map_err(|_| StoreError::NotHeld)?;
             let offset = pad.offset + chunks.start as usize * CHUNK_BYTES;
-            let bytes = file::read_at(&self.path(key), offset, chunks.len() * CHUNK_BYTES)?;
+            let bytes = file::read_at(path, offset, chunks.len() * CHUNK_BYTES)?;
             let found = RangeDigest::of(key.seal.segment_bytes(), chunks.clone(), &bytes);
-            (found == tree.digest(chunks)).then_some((bytes, proof)).ok_or(StoreError::Rotten)
+            (found == tree.digest(chunks.clone()))
+                .then_some((bytes, proof))
+                .ok_or(StoreError::Rotten)
         })
     }
 
@@ -152,14 +201,14 @@ impl PadStore {
         &self,
         key: PadKey,
         page: u32,
-        open: impl FnOnce(&[u8], &PageTree) -> T,
+        open: impl Fn(&[u8], &PageTree) -> T,
     ) -> Result<T, StoreError> {
-        self.noting_damage(key, |pad| {
+        self.read_either_copy(key, |pad, path| {
             if pad.pages.get().is_none() {
-                self.tree(key, pad)?;
+                self.tree(key, pad, path)?;
             }
             let (tree, start) = (pad.pages.wait(), page as usize * PAGE_BYTES);
-            let bytes = file::read_at(&self.path(key), pad.offset + start, PAGE_BYTES)?;
+            let bytes = file::read_at(path, pad.offset + start, PAGE_BYTES)?;
             tree.prove((start / CHUNK_BYTES) as u32, &bytes).map_err(|_| StoreError::Rotten)?;
             Ok(open(&bytes, tree))
         })
@@ -180,6 +229,17 @@ impl PadStore {
         }
     }
 
+    fn read_either_copy<T>(
+        &self,
+        key: PadKey,
+        read: impl Fn(&Pad, &Path) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.noting_damage(key, |pad| read(pad, &self.path(key))).or_else(|error| {
+            let pad = lock(&self.pads).get(&key).cloned();
+            pad.and_then(|pad| read(&pad, &self.spare_path(key)).ok()).ok_or(error)
+        })
+    }
+
     fn noting_damage<T>(
         &self,
         key: PadKey,
@@ -197,12 +257,12 @@ impl PadStore {
         outcome
     }
 
-    fn tree(&self, key: PadKey, pad: &Pad) -> Result<Arc<DataTree>, StoreError> {
+    fn tree(&self, key: PadKey, pad: &Pad, path: &Path) -> Result<Arc<DataTree>, StoreError> {
         let cached = lock(&self.trees).iter().find(|(it, _)| *it == key).map(|it| it.1.clone());
         let tree = match cached {
             Some(tree) => tree,
             None => {
-                let bytes = file::read_at(&self.path(key), pad.offset, key.seal.segment_bytes())?;
+                let bytes = file::read_at(path, pad.offset, key.seal.segment_bytes())?;
                 let tree = DataTree::build(&bytes).ok().filter(|tree| tree.root() == pad.root);
                 Arc::new(tree.ok_or(StoreError::Rotten)?)
             }
@@ -213,6 +273,10 @@ impl PadStore {
         trees.truncate(INDEXED_PAD_BYTES / key.seal.segment_bytes());
         trees.push_front((key, tree.clone()));
         Ok(tree)
+    }
+
+    fn spare_path(&self, key: PadKey) -> PathBuf {
+        self.spares_folder.join(name(key))
     }
 
     fn path(&self, key: PadKey) -> PathBuf {

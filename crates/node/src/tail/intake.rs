@@ -74,7 +74,13 @@ impl TailKeeper {
         };
         lane.commit(header.index, sign).await?;
         log_stage(header.lane, header.index, "signed");
+        let (masked, pad) = (self.masked.clone(), lane.pad());
         tokio::spawn(self.carry(lane, header.index));
+        if header.index == 0
+            && let Err(error) = blocking(move || masked.keep_spare_pad(pad)).await
+        {
+            tracing::warn!(pad = %pad.id, %error, "cannot keep a spare copy of a pad");
+        }
         Ok(())
     }
 

@@ -231,6 +231,7 @@ impl TailKeeper {
         loop {
             let masked = self.masked.clone();
             blocking(move || {
+                masked.trim_spare_pads();
                 masked.pads.check_presence();
                 if let Some(&key) = masked.pads.keys().choose(&mut rand::rng()) {
                     let _ = masked.pads.read_whole(key);

@@ -412,7 +412,6 @@ async fn a_filling_segment_s_lane_is_closed_before_its_damage_is_reported() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the pad's rot cost an opening")]
 async fn a_sound_masked_batch_is_proved_although_its_pad_has_just_rotted() {
     let (rig, [first, _]) = Rig::with_tail().await;
     let pads = std::fs::read_dir(rig.nodes[0].config.data_dir.join("pads-1")).unwrap();
