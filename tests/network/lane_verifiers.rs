@@ -8,7 +8,8 @@ use futures::future::join_all;
 use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
 use protocol::{Action, LaneTerms, Profile};
 use rig::{
-    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+    BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
+    wait_for_some,
 };
 
 use crate::cheating_lanes::{is_locked, kept, signed_by_all};
@@ -16,6 +17,7 @@ use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, Scene, placed};
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
+use crate::repair::network_file_through;
 use crate::rollbacks::marks_of;
 use crate::verifiers::wait_until_it_answers;
 
@@ -300,4 +302,19 @@ async fn a_lane_keeps_its_batch_when_one_verifier_is_gone_for_good_and_another_l
     let sector = scene.payer.locate(terms.id.sector).await.unwrap();
     scene.keeps(&sector, placed(&first), &first.bytes).await;
     lane_with_a_receipt(&scene).await;
+}
+
+#[tokio::test]
+async fn nodes_that_cannot_dial_any_verifier_take_batches_in_new_lanes_and_seal_them() {
+    let (rig, cable) = (three_nodes().start().await, Cable::default());
+    let network_file = network_file_through(&cable, &rig).await;
+    for node in rig.nodes() {
+        node.reconfigure(|it: &mut node::Config| it.network_file.clone_from(&network_file)).await;
+    }
+    save_some(&rig, "before").await;
+    cable.cut();
+    let bytes = random_bytes(20 * rig.profile().segment_bytes());
+    rig.s3().put(BUCKET, "after", bytes.clone()).await.unwrap();
+    rig.wait_until_sealed().await;
+    assert!(rig.read("after").await.unwrap() == bytes);
 }

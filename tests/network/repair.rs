@@ -1,5 +1,7 @@
 //! Repair with no gateway online, while more goes wrong.
 
+use std::path::PathBuf;
+
 use bytes::Bytes;
 use protocol::calls::report::{NodeStatus, Status};
 use protocol::calls::tails::TailsOf;
@@ -168,16 +170,22 @@ pub(crate) async fn put_on(
     .await;
 }
 
-/// Puts every link between a verifier and a node, whichever of them opens it, on one cable.
-async fn cable_between_verifiers_and_nodes(rig: &Rig) -> Cable {
-    let (cable, mut genesis) = (Cable::default(), rig.network().genesis().clone());
+/// A network file whose users call the verifiers through this cable.
+pub(crate) async fn network_file_through(cable: &Cable, rig: &Rig) -> PathBuf {
+    let mut genesis = rig.network().genesis().clone();
     for verifier in &mut genesis.committee.verifiers {
         let address = &mut verifier.peer.address;
         *address = cable.lead_to(address.parse().unwrap()).await.to_string();
     }
     let network_file = rig.path("cabled.json");
     std::fs::write(&network_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    network_file
+}
 
+/// Puts every link between a verifier and a node, whichever of them opens it, on one cable.
+async fn cable_between_verifiers_and_nodes(rig: &Rig) -> Cable {
+    let cable = Cable::default();
+    let network_file = network_file_through(&cable, rig).await;
     for node in rig.nodes() {
         let network_file = network_file.clone();
         put_on(&cable, rig, &node, |config| config.network_file = network_file).await;

@@ -31,7 +31,7 @@ const STUCK_CHECK_INTERVALS: [Duration; 2] = [Duration::from_millis(10), Duratio
 /// for proofs makes its [`TrafficClass::Proof`] calls from there.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Pool>,
+    pub(crate) pool: Arc<Pool>,
     max_reply_bytes: usize,
     /// Set only in the clone that makes one patient call.
     progress: Option<Progress>,

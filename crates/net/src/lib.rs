@@ -39,6 +39,7 @@ mod meter;
 mod names;
 mod pool;
 mod progress;
+mod reverse;
 mod router;
 mod scarcity;
 mod seats;

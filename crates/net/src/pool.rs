@@ -18,16 +18,19 @@ use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::congestion::Congestion;
 use crate::error::unreachable;
 use crate::inflow::Inflow;
 use crate::names::{Link, Names};
 use crate::progress::Outgoing;
+use crate::reverse::Offered;
 use crate::{Error, tls, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a dial has before a socket that the peer has offered is tried too.
+const DIAL_HEAD_START: Duration = Duration::from_millis(500);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 /// Over a shorter round trip, slow start costs too little to send padding for.
@@ -76,6 +79,7 @@ pub(crate) struct Pool {
 struct Dialler {
     tls: tls::Connector,
     names: Names,
+    offered: Offered,
 }
 
 struct Entry {
@@ -94,8 +98,16 @@ impl Entry {
 
 impl Pool {
     pub(crate) fn new(key: &SecretKey) -> Self {
-        let dialler = Dialler { tls: tls::Connector::new(key), names: Names::default() };
+        let dialler = Dialler {
+            tls: tls::Connector::new(key),
+            names: Names::default(),
+            offered: Offered::default(),
+        };
         Self { dialler, links: Arc::default(), runtime: OnceLock::new() }
+    }
+
+    pub(crate) fn offered(&self) -> Offered {
+        self.dialler.offered.clone()
     }
 
     /// The first connection to a peer that has room for a request, or else the one that has most.
@@ -179,12 +191,42 @@ async fn fall_idle(links: &Weak<Links>, link: &Link) {
     }
 }
 
+/// Connects over a socket of our own, or failing that over one that the peer has offered.
 async fn dial(
     dialler: &Dialler,
-    link @ (peer, class, _): &Link,
+    link @ (peer, ..): &Link,
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
-    let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
-    let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
+    let own = async {
+        let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
+        let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
+        shake_hands(dialler, link, socket).await
+    };
+    let offered = async {
+        sleep(DIAL_HEAD_START).await;
+        loop {
+            let socket = dialler.offered.next(peer.key).await;
+            if let Ok(connected) = Box::pin(shake_hands(dialler, link, socket)).await {
+                break connected;
+            }
+        }
+    };
+    let error = tokio::select! {
+        biased;
+        outcome = own => match outcome {
+            Err(error) => error,
+            connected => return connected,
+        },
+        connected = offered => return Ok(connected),
+    };
+    let Some(socket) = dialler.offered.take(peer.key) else { return Err(error) };
+    Box::pin(shake_hands(dialler, link, socket)).await.or(Err(error))
+}
+
+async fn shake_hands(
+    dialler: &Dialler,
+    (peer, class, _): &Link,
+    socket: TcpStream,
+) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     SockRef::from(&socket).set_tcp_notsent_lowat(wire::UNSENT_BYTES).map_err(unreachable)?;
     let is_far = Congestion::of(&socket).map_err(unreachable)?.least_round_trip >= FAR;
     let copy = (connections(*class) > 1).then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));

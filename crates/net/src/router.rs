@@ -7,11 +7,13 @@ use std::sync::Arc;
 use codec::Malformed;
 use fair::Weight;
 use futures::future::{BoxFuture, FutureExt};
-use protocol::{Call, PublicKey, TrafficClass};
+use protocol::{Call, Peer, PublicKey, TrafficClass};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 
 use crate::congestion::{MAX_PADDING_BYTES, PADDING_CALL};
-use crate::{CookieIssuer, Principal};
+use crate::reverse::Offered;
+use crate::{Client, CookieIssuer, Principal};
 
 /// An async function from the role's state, the caller and a call to that call's reply.
 ///
@@ -51,6 +53,8 @@ pub(crate) struct Routes {
     known: Option<Scales>,
     pacing: Option<Pacing>,
     pub(crate) cookies: Option<Arc<dyn CookieIssuer>>,
+    pub(crate) offers_to: Option<watch::Receiver<Vec<Peer>>>,
+    pub(crate) offered: Option<Offered>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
     trusted_runtime: Option<Handle>,
@@ -143,6 +147,18 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// Checks the cookie of each call that has one, and gives its reply another.
     pub fn cookies(mut self, issuer: Arc<dyn CookieIssuer>) -> Self {
         self.routes.cookies = Some(issuer);
+        self
+    }
+
+    /// Keeps an unused socket open to each of these peers, over which it can call if it cannot dial.
+    pub fn offer_sockets_to(mut self, peers: watch::Receiver<Vec<Peer>>) -> Self {
+        self.routes.offers_to = Some(peers);
+        self
+    }
+
+    /// Gives this client the sockets that trusted keys [offer](Router::offer_sockets_to).
+    pub fn take_sockets_for(mut self, client: &Client) -> Self {
+        self.routes.offered = Some(client.pool.offered());
         self
     }
 

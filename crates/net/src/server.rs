@@ -1,5 +1,6 @@
 //! Accepting connections: who they are, whether there is room, and where they run.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use fair::Weight;
-use protocol::{PublicKey, SecretKey, TrafficClass};
+use protocol::{Peer, PublicKey, SecretKey, TrafficClass};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -18,17 +19,24 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::budget::{Budget, Stranger};
 use crate::homes::Homes;
 use crate::meter::{Meters, Party};
+use crate::names::Names;
 use crate::seats::Seats;
 use crate::session::{Service, Session};
 use crate::uplink::{Pacer, Uplink};
-use crate::{Limits, Router, tls, wire};
+use crate::{Limits, Router, reverse, tls, wire};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A verifier needs one, and a few more may be dead without our knowing it yet.
 const PROOF_CONNECTIONS_PER_KEY: usize = 4;
+/// After an offer of a socket has failed: at first, and in the end.
+const OFFER_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
+/// After one has been taken, so that no peer can keep us dialling.
+const NEXT_OFFER_PAUSE: Duration = Duration::from_millis(250);
 
 struct Server {
+    key: SecretKey,
+    names: Names,
     service: Arc<Service>,
     tls: tls::Acceptor,
     handshakes: Seats<IpAddr>,
@@ -47,6 +55,8 @@ pub fn serve<S>(
     limits: Limits,
 ) -> impl Future<Output = ()> + Send + use<S> {
     let server = Server {
+        key: key.clone(),
+        names: Names::default(),
         tls: tls::Acceptor::new(key),
         handshakes: Seats::new(limits.handshakes, usize::MAX),
         strangers: Seats::new(limits.stranger_connections, usize::MAX),
@@ -69,23 +79,80 @@ impl Server {
     async fn accept_for_ever(self: Arc<Self>, listener: TcpListener) {
         let close_all = CancellationToken::new();
         let _on_drop = close_all.drop_guard_ref();
+        let offering = self.clone().offer_to_all(close_all.clone());
+        let _offering = AbortOnDropHandle::new(tokio::spawn(offering));
         loop {
             match listener.accept().await {
-                Ok((socket, from)) => {
-                    let (server, close) = (self.clone(), close_all.child_token());
-                    tokio::spawn(async move {
-                        let connection = server.attend(socket, from, &close);
-                        if let Some(Err(error)) = close.run_until_cancelled(connection).await {
-                            tracing::debug!(%from, %error, "connection ended");
-                        }
-                    });
-                }
+                Ok((socket, from)) => self.start_attending(socket, from, close_all.child_token()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_PAUSE).await;
                 }
             }
         }
+    }
+
+    async fn offer_to_all(self: Arc<Self>, close_all: CancellationToken) {
+        let Some(mut peers) = self.service.routes.offers_to.clone() else { return };
+        let mut tasks = HashMap::new();
+        peers.mark_changed();
+        while peers.changed().await.is_ok() {
+            let mut earlier = std::mem::take(&mut tasks);
+            for peer in peers.borrow_and_update().iter() {
+                let task = earlier.remove(peer).unwrap_or_else(|| {
+                    let offering = self.clone().keep_offering(peer.clone(), close_all.clone());
+                    AbortOnDropHandle::new(tokio::spawn(offering))
+                });
+                tasks.insert(peer.clone(), task);
+            }
+        }
+    }
+
+    async fn keep_offering(self: Arc<Self>, peer: Peer, close_all: CancellationToken) {
+        let mut pause = Duration::ZERO;
+        loop {
+            match reverse::offer(&self.key, &self.names, &peer).await {
+                Ok(taken) => {
+                    if let Some(socket) = taken
+                        && let Ok(from) = socket.peer_addr()
+                    {
+                        self.start_attending(socket, from, close_all.child_token());
+                    }
+                    pause = NEXT_OFFER_PAUSE;
+                }
+                Err(_) => pause = (pause * 2).clamp(OFFER_PAUSES[0], OFFER_PAUSES[1]),
+            }
+            sleep(pause).await;
+        }
+    }
+
+    fn start_attending(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        from: SocketAddr,
+        close: CancellationToken,
+    ) {
+        let server = self.clone();
+        tokio::spawn(async move {
+            let connection = server.attend(socket, from, &close);
+            if let Some(Err(error)) = close.run_until_cancelled(connection).await {
+                tracing::debug!(%from, %error, "connection ended");
+            }
+        });
+    }
+
+    /// `None` for a socket that was offered to our own client.
+    async fn shake_hands(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<Option<(tls::Accepted, (PublicKey, TrafficClass))>> {
+        let (routes, me) = (&self.service.routes, self.key.public());
+        let socket = match &routes.offered {
+            Some(offered) => offered.keep_if_offer(socket, me, |key| routes.trusts(key)).await?,
+            None => Some(socket),
+        };
+        let Some(socket) = socket else { return Ok(None) };
+        self.tls.accept(socket).await.map(Some)
     }
 
     /// The life of one connection.
@@ -97,17 +164,18 @@ impl Server {
     ) -> io::Result<()> {
         let (Service { routes, limits, .. }, source) = (&*self.service, source(from.ip()));
         let accepted = Instant::now();
-        let (mut stream, (caller, class)) = {
+        let greeted = {
             let _seat = self.handshakes.take(source, close);
             let meter = self.meters.of(Party::Address(source), &Handle::current());
-            let handshake = meter.run(self.tls.accept(socket));
+            let handshake = meter.run(self.shake_hands(socket));
             let ended = timeout(limits.handshake_timeout, handshake).await;
             meter.recognise(|| match &ended {
-                Ok(Ok((_, (caller, _)))) => self.service.weight_of(*caller, source),
+                Ok(Ok(Some((_, (caller, _))))) => self.service.weight_of(*caller, source),
                 _ => Weight::NONE,
             });
             ended??
         };
+        let Some((mut stream, (caller, class))) = greeted else { return Ok(()) };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
         if class.has_long_bodies() {

@@ -32,6 +32,7 @@ impl Node {
         let (node, host) = (self.clone(), self.clone());
         Router::new(self.clone())
             .trust(move |key| node.is_verifier(key))
+            .take_sockets_for(self.network.client())
             .know(move |key| host.weight_of(key))
             .route_if::<Challenge>(verifiers, Self::prove)
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {

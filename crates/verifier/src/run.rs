@@ -76,7 +76,9 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let mut jobs = Jobs::new(&mut registry);
     // A thread that is nearly always idle runs at once, however many calls wait for the others.
     let leases = SideRuntime::start("leases", 1)?;
+    let present_nodes = watch::Sender::default();
     let router = serve::router(shared.clone(), &mut jobs)
+        .offer_sockets_to(present_nodes.subscribe())
         .proofs_on(proofs.handle().clone())
         .leases_on(leases.handle().clone());
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
@@ -89,7 +91,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     {
         let _entered = proofs.handle().enter();
         jobs.spawn("rounds", prove::run(shared.clone(), pulses_heard));
-        jobs.spawn("warm", prove::keep_warm(shared.clone()));
+        jobs.spawn("warm", prove::keep_warm(shared.clone(), present_nodes));
     }
     tracing::info!(key = %key.public(), listen = %config.listen, "verifier started");
     tokio::select! {

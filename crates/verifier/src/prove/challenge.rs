@@ -11,6 +11,7 @@ use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof, Target};
 use protocol::calls::report::{GetStatus, NodeStatus};
 use protocol::{NodeId, Peer, RoundId, TrafficClass};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::stagger::stagger;
@@ -180,13 +181,14 @@ pub fn check_proof(layout: &Layout, summons: &Summons, proof: &Proof) -> Option<
 }
 
 /// Connects to every node ahead of its challenges, a few at a time, from before we are level.
-pub(crate) async fn keep_warm(shared: Arc<Shared>) {
+pub(crate) async fn keep_warm(shared: Arc<Shared>, present: watch::Sender<Vec<Peer>>) {
     loop {
         let head = shared.head();
         let status = shared.workers.answers.run(move || head?.ledger.answer(&GetStatus)).await;
         let nodes = status.map(|status| status.nodes).unwrap_or_default();
         let peers: Vec<_> =
             nodes.iter().filter(|node| node.present).map(NodeStatus::peer).collect();
+        present.send_replace(peers.clone());
         let client = shared.network.client();
         let warm =
             |peer| async move { drop(client.warm(&peer, TrafficClass::Proof, DIAL_TIMEOUT).await) };
