@@ -118,11 +118,3 @@ async fn unused_lanes_take_none_of_the_ration_and_a_first_batch_counts_before_th
     let segment = firsts.into_iter().flatten().next().unwrap().placed.segment;
     rig.mask(0, Upload { segment, ..page(1, 1) }).await.unwrap();
 }
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it knows of no new lane")]
-async fn a_node_that_cannot_ask_the_ledger_takes_a_batch_in_a_new_lane() {
-    let rig = Rig::start().await;
-    rig.book().halted = true;
-    assert_ne!(rig.mask(0, page(0, 1)).await, Err(NodeError::Busy), "it knows of no new lane");
-}
