@@ -2,6 +2,7 @@
  *
  *   sync                 every sync fails
  *   hang                 every read waits
+ *   stall                every write waits
  *   bad NAME FROM TO     those bytes of the files with NAME in their paths cannot be read or written */
 
 #define _GNU_SOURCE
@@ -24,7 +25,7 @@ static int fails(enum operation operation, int descriptor, long at, long size) {
         || readlink(link, path, sizeof path - 1) < 0 || strncmp(path, folder, strlen(folder)) != 0) {
         return 0;
     }
-    while (operation == READ && strcmp(fault, "hang") == 0) {
+    while (strcmp(fault, operation == READ ? "hang" : "stall") == 0) {
         pause();
     }
     errno = EIO;

@@ -4,6 +4,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use node::store::RECORD_BYTES;
 use protocol::Receipt;
 use rig::{Process, Rig, Setup, random_bytes, wait_for};
@@ -108,4 +109,34 @@ async fn a_hung_disk_stops_no_read_of_the_node_s_other_disk() {
     harm(&rig, "hang");
     assert!(rig.read_by_receipt(&on_second).await.is_err());
     assert!(rig.read_by_receipt(&on_first).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn masked_batches_on_a_hung_first_disk_stop_no_read_of_the_second() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(200_000));
+    let [_second] = add_disks(&rig, &node, 100 << 20).await;
+    expose(&rig, &node, &node.data_dir.join("tails-1")).await;
+    let sealed = save_patiently(&rig, "sealed", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    let masked = save_patiently(&rig, "masked", &random_bytes(1000)).await;
+    harm(&rig, "hang");
+    join_all(rig.nodes()[1..].iter().map(Process::kill)).await;
+    join_all((0..16).map(|_| rig.read_by_receipt(&masked))).await;
+    assert!(rig.read_by_receipt(&sealed).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_segment_is_healed_onto_another_disk_if_its_own_hangs_during_the_mend() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(1000));
+    let [second] = add_disks(&rig, &node, 100 << 20).await;
+    let node = expose(&rig, &node, &second).await;
+    let receipt = save_patiently(&rig, "file", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    harm(&rig, "stall");
+    let size_bytes = |disk: &Path| disk.join("shelf-0").metadata().map_or(0, |it| it.len());
+    let all_bytes = size_bytes(&node.data_dir) + size_bytes(&second);
+    std::fs::write(second.join("shelf-0"), random_bytes(size_bytes(&second) as usize)).unwrap();
+    wait_for("the healing", async || size_bytes(&node.data_dir) >= all_bytes).await;
+    join_all(rig.nodes()[1..].iter().map(Process::kill)).await;
+    wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
 }

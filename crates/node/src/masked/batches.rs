@@ -33,6 +33,7 @@ use super::file;
 use super::pads::PadKey;
 use crate::DeletePermit;
 use crate::rot::{Quarantine, unless_read_only};
+use crate::store::gate::Gate;
 use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
@@ -117,6 +118,8 @@ pub(crate) struct BatchStore {
     quarantine: Quarantine,
     /// Shared by those who write or delete a batch, so that a scan never meets their work half done.
     scanning: RwLock<()>,
+    /// Readers hold turns that the other disks need too.
+    gate: Gate,
 }
 
 impl BatchStore {
@@ -128,6 +131,7 @@ impl BatchStore {
             blanks: Mutex::default(),
             quarantine,
             scanning: RwLock::default(),
+            gate: Gate::default(),
         }
     }
 
@@ -437,7 +441,7 @@ impl BatchStore {
     ) -> Result<Vec<u8>, StoreError> {
         self.noting_damage(key, |held| {
             let offset = held.offset + chunks.start as usize * CHUNK_BYTES;
-            Ok(file::read_at(&held.path, offset, chunks.len() * CHUNK_BYTES)?)
+            Ok(self.read_at(held, offset, chunks.len() * CHUNK_BYTES)?)
         })
     }
 
@@ -458,9 +462,14 @@ impl BatchStore {
     /// A batch's replica, and its masked bytes, unchecked.
     pub(crate) fn read(&self, key: &BatchKey) -> Result<(Replica, Vec<u8>), StoreError> {
         self.noting_damage(key, |held| {
-            let bytes = file::read_at(&held.path, held.offset, key.placed.batch.size_bytes())?;
+            let bytes = self.read_at(held, held.offset, key.placed.batch.size_bytes())?;
             Ok((held.replica, bytes))
         })
+    }
+
+    fn read_at(&self, held: &BatchFile, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
+        let path = held.path.clone();
+        self.gate.read(move || file::read_at(&path, offset, size_bytes))
     }
 
     /// Which of these batches are missing or damaged. One that is whole on a read-only disk is neither.

@@ -50,7 +50,7 @@ pub struct SetAside {
 
 #[derive(Debug)]
 pub(super) struct Disk {
-    files: Files,
+    files: Arc<Files>,
     layout: Layout,
     capacity_segments: u64,
     set_aside: Mutex<SetAside>,
@@ -70,7 +70,7 @@ pub(super) struct Disk {
 impl Disk {
     /// Every slot of the table counts as used until [`Self::load`] has seen it.
     pub(super) fn open(folder: DataDir, layout: Layout, capacity: u64) -> io::Result<Self> {
-        let files = Files::open(folder, layout.stored_bytes())?;
+        let files = Arc::new(Files::open(folder, layout.stored_bytes())?);
         let end = files.table_slots(Table::Main)?.max(files.table_slots(Table::Mirror)?);
         Ok(Self {
             slots: Mutex::new(Slots::new(end)),
@@ -282,22 +282,38 @@ impl Disk {
 
     fn write_in_order(&self, fillings: &[Filling]) -> io::Result<()> {
         let size_bytes = fillings.iter().map(|filling| filling.stored.len()).sum();
-        let data = fillings.iter().map(|filling| (filling.slot, filling.stored));
+        let data = Vec::from_iter(fillings.iter().map(|it| (it.slot, it.stored.to_vec())));
+        let write =
+            move |files: &Files| files.write(data.iter().map(|(slot, it)| (*slot, &it[..])));
         let records: Vec<_> =
             fillings.iter().map(|one| (one.slot, one.record.encode(one.slot))).collect();
-        (self.precedence.store_last(size_bytes, || self.files.write(data)))
+        (self.precedence.store_last(size_bytes, || self.change(write)))
             .inspect_err(|_| lock(&self.slots).note_failure(fillings.iter().map(|it| it.slot)))
-            .and_then(|()| self.files.write_records(Table::Main, &records))
-            .and_then(|()| self.files.write_records(Table::Mirror, &records))
+            .and_then(|()| self.write_records(Table::Main, &records))
+            .and_then(|()| self.write_records(Table::Mirror, &records))
+    }
+
+    fn write_records(&self, table: Table, records: &[(u32, Vec<u8>)]) -> io::Result<()> {
+        let records = records.to_vec();
+        self.change(move |files| files.write_records(table, &records))
+    }
+
+    fn change(
+        &self,
+        change: impl FnOnce(&Files) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let files = self.files.clone();
+        self.gate.change(move || change(&files))
     }
 
     /// Writes a slot's record again in each copy of the table that has lost it.
     pub(super) fn refresh_record(&self, slot: u32, record: &Record) -> io::Result<()> {
         let right = record.encode(slot);
         for table in [Table::Main, Table::Mirror] {
-            let found = self.files.read_records(table, slot..slot + 1);
+            let files = self.files.clone();
+            let found = self.gate.read(move || Ok(files.read_records(table, slot..slot + 1)))?;
             if !found.into_iter().flatten().any(|bytes| bytes[..] == right) {
-                self.files.write_records(table, &[(slot, right.clone())])?;
+                self.write_records(table, &[(slot, right.clone())])?;
             }
         }
         Ok(())
@@ -314,18 +330,19 @@ impl Disk {
             return Ok(());
         }
         let blanks: Vec<_> = slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])).collect();
-        let blank = |table| self.gate.write(|| self.files.write_records(table, &blanks));
+        let blank = |table| self.gate.write(|| self.write_records(table, &blanks));
         (blank(Table::Mirror).and_then(|()| blank(Table::Main)))
             .inspect_err(|_| lock(&self.stranded).extend(slots))?;
         // Blocks that the file system will not take back are still reused by the next segment.
         for &slot in slots {
             self.precedence.give_way();
-            let _ = self.files.punch(slot);
+            let _ = self.change(move |files| files.punch(slot));
         }
         let mut all = lock(&self.slots);
         let end = all.end();
         all.give_back(slots);
-        let _ = self.files.cut_off(all.end()..end);
+        let last = all.end()..end;
+        let _ = self.change(move |files| files.cut_off(last));
         Ok(())
     }
 

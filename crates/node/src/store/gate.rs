@@ -10,34 +10,41 @@ use daemon::lock;
 
 /// A piece of a segment takes milliseconds, or a few seconds behind a large sync.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
-/// The timeout is counted in steps, so that a pause of the whole process uses up only one.
-const READ_TIMEOUT_STEPS: u32 = 8;
+/// A write ends with a sync, which may have to flush much else.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A timeout is counted in steps, so that a pause of the whole process uses up only one.
+const TIMEOUT_STEPS: u32 = 8;
 /// One read may be stuck on a bad block. With this many, it is the disk that hangs.
 const MOST_HUNG_READS: usize = 2;
 
 #[derive(Debug, Default)]
-pub(super) struct Gate {
-    /// The reads that timed out. They cannot be cancelled.
-    abandoned: Mutex<Vec<JoinHandle<()>>>,
+pub(crate) struct Gate {
+    reads: Abandoned,
+    /// While there is one, no slot is written, since it could land on top of a later write.
+    writes: Abandoned,
     /// Whether a write has failed since the last test write that passed.
     is_suspect: AtomicBool,
 }
 
 impl Gate {
     /// Runs a read on a thread of its own, so that its caller gets away if the disk hangs.
-    pub(super) fn read<T: Send + 'static>(
+    pub(crate) fn read<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        if self.reads.count() >= MOST_HUNG_READS {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        self.reads.run("read", READ_TIMEOUT, read)
+    }
+
+    /// The same for a change to the slots.
+    pub(super) fn change(
+        &self,
+        change: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         self.check_answers()?;
-        let (sender, outcome) = mpsc::channel();
-        let thread =
-            thread::Builder::new().name("read".into()).spawn(move || _ = sender.send(read()))?;
-        let step = |_| outcome.recv_timeout(READ_TIMEOUT / READ_TIMEOUT_STEPS).ok();
-        (0..READ_TIMEOUT_STEPS).find_map(step).unwrap_or_else(|| {
-            lock(&self.abandoned).push(thread);
-            Err(ErrorKind::TimedOut.into())
-        })
+        self.writes.run("write", WRITE_TIMEOUT, change)
     }
 
     /// Runs a write unless the disk hangs, and notes a failure.
@@ -52,12 +59,38 @@ impl Gate {
     }
 
     pub(super) fn is_hung(&self) -> bool {
-        let mut abandoned = lock(&self.abandoned);
-        abandoned.retain(|thread| !thread.is_finished());
-        abandoned.len() >= MOST_HUNG_READS
+        self.reads.count() >= MOST_HUNG_READS || self.writes.count() > 0
     }
 
     fn check_answers(&self) -> io::Result<()> {
         if self.is_hung() { Err(ErrorKind::TimedOut.into()) } else { Ok(()) }
+    }
+}
+
+/// The calls that have timed out. They cannot be cancelled.
+#[derive(Debug, Default)]
+struct Abandoned(Mutex<Vec<JoinHandle<()>>>);
+
+impl Abandoned {
+    fn run<T: Send + 'static>(
+        &self,
+        name: &str,
+        timeout: Duration,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, outcome) = mpsc::channel();
+        let thread =
+            thread::Builder::new().name(name.into()).spawn(move || _ = sender.send(call()))?;
+        let step = |_| outcome.recv_timeout(timeout / TIMEOUT_STEPS).ok();
+        (0..TIMEOUT_STEPS).find_map(step).unwrap_or_else(|| {
+            lock(&self.0).push(thread);
+            Err(ErrorKind::TimedOut.into())
+        })
+    }
+
+    fn count(&self) -> usize {
+        let mut threads = lock(&self.0);
+        threads.retain(|thread| !thread.is_finished());
+        threads.len()
     }
 }

@@ -19,7 +19,7 @@
 mod attach;
 mod disk;
 mod files;
-mod gate;
+pub(crate) mod gate;
 mod index;
 pub(crate) mod mount;
 mod precedence;
