@@ -1,11 +1,19 @@
-# The treasury's close of a stranded lane can drop a receipt
+# The treasury's close of a stranded lane dropped a receipt
 
-This bug is open. **It was found by** the project's own check, and [first recorded as a limit](stranded-lanes.md#what-remains).
+**Who found it.** The project's own check. It was [first recorded as a limit](stranded-lanes.md#what-remains).
 
-**How it shows.** More than f verifiers lose their journals, and two of a lane's nodes list less than they signed for. `treasury close-lane` then drops batches that the honest third node holds, and that may have receipts.
-`the_treasury_keeps_what_one_honest_node_has_opened` shows it on the real ledger, and is expected to fail.
+**How it showed.** More than f verifiers lost their journals, and two of a lane's nodes listed less than they had signed for. `treasury close-lane` then dropped batches that the honest third node held, and that had receipts.
 
-**The cause.** A node's list carries no evidence, so the ledger cannot tell one honest node from one that invents a batch.
+**The cause.** A node's list carried no evidence, so the ledger could not tell one honest node from one that invents a batch.
 
-**A fix that has not been built.** A node syncs each lock certificate and the three commitments before it opens, and shows them with its list. The ledger then takes those batches from one node, as it does from one verifier's tip.
-That changes the ledger's rules and a node's files, and adds a sync to every receipt.
+**The fix.** A node writes down each lock certificate before it opens, and syncs it [with the receipt](bug-certificate-was-not-on-the-nodes.md). It sends the highest with its list, and the ledger keeps every batch that this covers.
+The lane then closes without the treasury, which must now also wait for the third list or for a window.
+
+We had thought that a node would need the others' commitments, and one more sync before it opens. It needs neither. A certificate signs the chain of headers apart from the commitments, and nothing is acknowledged before the later sync.
+The receipt's own certificate was rejected as evidence, since earlier batches of its lane may have none.
+
+**The tests.** `a_lane_keeps_what_one_honest_node_has_opened_whatever_the_others_list`, `one_node_gets_no_batch_kept_that_its_certificate_does_not_cover` and `the_evidence_of_a_receipt_outlasts_a_power_cut_right_after_it`.
+
+**The cost.** It takes rules 11, and one more small file for each masked batch.
+
+**What remains.** The treasury can still close a lane whose only honest node has been away for a window.

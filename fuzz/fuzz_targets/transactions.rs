@@ -115,6 +115,8 @@ fn actions(
         commitment: it.commitments[0],
         is_unopened: first > 0,
     }));
+    let statement = Locked { lane, epoch: 0, chain: Chain { batches: count, ..Chain::EMPTY } };
+    let lock = Certified { statement, signature: locked.lock };
     let journal = Vote::Journal { id: end.into(), replaces: (first > 0).then_some(first.into()) };
     let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
@@ -167,6 +169,7 @@ fn actions(
         (payer(), Action::RetiredCompletion),
         (payer(), Action::OpenLane { lane, lease: (end > 0).then_some(lease) }),
         (payer(), Action::Freeze(lane)),
+        (own.clone(), Action::ListLocked { batches: stored.clone(), lock: lock.into() }),
         (own.clone(), Action::ListStored { lane, batches: stored }),
         (treasury(), Action::CloseStranded(sector)),
         (voter.clone(), Action::Vote(Vote::FalseCopy(lane, small[0] % 4))),

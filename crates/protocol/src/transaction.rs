@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::question::Unheeded;
 use crate::{
-    Credits, LaneId, LeaseId, PadId, PublicKey, Release, ReplicaId, SectorId, SegmentSet, Signed,
-    Statement, StoredBatch, Tick, Verifier, Vote, Window,
+    Certified, Credits, LaneId, LeaseId, Locked, PadId, PublicKey, Release, ReplicaId, SectorId,
+    SegmentSet, Signed, Statement, StoredBatch, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -155,6 +155,9 @@ pub enum Action {
 
     /// A gateway says that nobody heeds these verifiers, under its lease or an earlier one.
     StopHeeding { lease: LeaseId, unheeded: Unheeded },
+    /// Like [`Action::ListStored`], with the node's highest lock certificate. The batches that this
+    /// covers are kept, whatever the other nodes list.
+    ListLocked { batches: Vec<StoredBatch>, lock: Box<Certified<Locked>> },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -62,8 +62,8 @@ pub(crate) enum Treasury {
         signer: Signer,
     },
     /// Close a stranded lane whose nodes disagree, after too many verifiers have lost their journals.
-    /// It keeps the batches that two nodes hold. One that only a single node holds is dropped, even if
-    /// it has a receipt, so first start any of the nodes that is down.
+    /// It keeps the batches that two nodes hold, or that one shows a lock certificate for. A node that
+    /// is down may have the only evidence of a receipt, so start it first.
     CloseLane {
         /// The sector that its nodes' logs call stranded.
         sector: u64,

@@ -146,7 +146,10 @@ impl Ledger {
             Action::Evict { node } => self.evict(author, node),
             Action::OpenLane { lane, lease } => self.open_lane(author, lane, lease),
             Action::Freeze(lane) => self.freeze_own_lane(author, lane),
-            Action::ListStored { lane, batches } => self.list_stored(author, lane, batches),
+            Action::ListStored { lane, batches } => self.list_stored(author, lane, &batches, None),
+            Action::ListLocked { batches, lock } => {
+                self.list_stored(author, lock.statement.lane, &batches, Some(&lock))
+            }
             Action::CloseStranded(sector) => self.close_stranded(author, sector),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),

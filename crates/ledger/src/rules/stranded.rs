@@ -2,18 +2,21 @@
 //! being replaced.
 //!
 //! Every other verifier has given its tip, so no further batch can earn a receipt. One that has a
-//! receipt was synced and opened by all three nodes. So the lane keeps what they all list, and closes
-//! unless any one of them may have opened more. The ledger cannot tell who is right in that case, and
-//! leaves it to the treasury.
+//! receipt was synced and opened by all three nodes. So the lane keeps what they all list, and
+//! whatever one shows a lock certificate for. It closes unless any of them may have opened more. The
+//! ledger cannot tell who is right in that case, and leaves it to the treasury.
+
+use std::ops::Range;
 
 use proof::Commitment;
 use protocol::calls::report::Standing;
 use protocol::{
-    LaneBatch, LaneId, MAX_BATCHES_AHEAD, Peer, PublicKey, Rejection, SectorId, StoredBatch,
+    Certified, LaneBatch, LaneId, Locked, MAX_BATCHES_AHEAD, Peer, PublicKey, REPLICAS, Rejection,
+    SectorId, StoredBatch,
 };
 
 use super::require;
-use crate::state::Stranded;
+use crate::state::{ListedBatch, Reached, Stranded};
 use crate::{Lane, Ledger};
 
 /// No batch is taken on one node's word.
@@ -81,14 +84,37 @@ impl Ledger {
         &mut self,
         author: PublicKey,
         id: LaneId,
-        batches: Vec<StoredBatch>,
+        batches: &[StoredBatch],
+        lock: Option<&Certified<Locked>>,
     ) -> Result<(), Rejection> {
-        let seat = self.check_list(author, id, &batches)?;
+        let seat = self.check_list(author, id, batches)?;
+        let mut batches = Vec::from_iter(batches.iter().map(ListedBatch::from));
+        let locked = lock.and_then(|lock| self.covered_by(lock, &batches)).unwrap_or_default();
+        batches[locked].iter_mut().for_each(|it| it.reached = Reached::Locked);
         if let Some(stranded) = &mut self.tables.lanes[id.sector].stranded {
             stranded.lists[seat] = Some(batches.into());
         }
         self.close_if_agreed(id);
         Ok(())
+    }
+
+    /// Which of a node's batches lead from the ledger's chain to this certificate. Their headers settle
+    /// that, so the other nodes' commitments are not needed.
+    fn covered_by(&self, lock: &Certified<Locked>, list: &[ListedBatch]) -> Option<Range<usize>> {
+        let Locked { lane: id, chain: locked, .. } = lock.statement;
+        let (known, layout) = (self.lane(id)?.chain, self.layout());
+        let first = list.iter().position(|it| it.batch.first_page == known.end_page)?;
+        let covered = first..first + locked.batches.checked_sub(known.batches)? as usize;
+        let chain = list.get(covered.clone())?.iter().try_fold(known, |chain, it| {
+            let is_last = locked.is_last && chain.batches + 1 == locked.batches;
+            chain.then(
+                id,
+                &layout,
+                &LaneBatch { batch: it.batch, is_last, commitments: [NO_COPY; _] },
+            )
+        })?;
+        (chain.headers == locked.headers && self.is_certified(&lock.statement, &lock.signature))
+            .then_some(covered)
     }
 
     /// Nodes that are up have listed their batches long before a window is over.
@@ -101,7 +127,9 @@ impl Ledger {
         let lane = self.tables.lanes.get(sector).ok_or(Rejection::NotFound)?;
         let stranded = lane.stranded.clone().ok_or(Rejection::NotFound)?;
         let has_waited = stranded.since.after(self.profile().window_slots) <= self.head.tick;
-        require(has_waited || stranded.lists().count() >= FEWEST_LISTS, Rejection::Busy)?;
+        // Two nodes that lie must not be able to get ahead of the third.
+        let enough = if self.has_rules_11() { REPLICAS } else { FEWEST_LISTS };
+        require(has_waited || stranded.lists().count() >= enough, Rejection::Busy)?;
         self.take_listed(lane.terms.id, &stranded, FEWEST_LISTS);
         self.close_lane(sector);
         Ok(())
@@ -114,13 +142,15 @@ impl Ledger {
         }
         self.take_listed(id, &stranded, stranded.lists().count().max(FEWEST_LISTS));
         let chain = self.tables.lanes[id.sector].chain;
-        let is_settled = |it: &StoredBatch| it.is_unopened || it.batch.first_page < chain.end_page;
+        let is_settled = |it: &ListedBatch| {
+            it.reached == Reached::Unopened || it.batch.first_page < chain.end_page
+        };
         if chain.is_last || stranded.lists().flatten().all(is_settled) {
             self.close_lane(id.sector);
         }
     }
 
-    /// Extends the lane for as long as so many nodes list the same next batch.
+    /// Extends the lane for as long as so many nodes list the same next batch, or one has it locked.
     fn take_listed(&mut self, id: LaneId, stranded: &Stranded, nodes: usize) {
         let (mut chain, mut new) = (self.tables.lanes[id.sector].chain, Vec::new());
         let layout = self.layout();
@@ -137,7 +167,7 @@ impl Ledger {
 }
 
 impl Stranded {
-    fn lists(&self) -> impl Iterator<Item = &[StoredBatch]> {
+    fn lists(&self) -> impl Iterator<Item = &[ListedBatch]> {
         self.lists.iter().filter_map(Option::as_deref)
     }
 
@@ -146,13 +176,15 @@ impl Stranded {
             .lists
             .each_ref()
             .map(|list| list.as_deref()?.iter().find(|it| it.batch.first_page == page));
-        listed.iter().flatten().find_map(|&&StoredBatch { batch, .. }| {
-            let copies = listed.map(|it| it.filter(|it| it.batch == batch));
-            (copies.iter().flatten().count() >= nodes).then(|| LaneBatch {
-                batch,
-                is_last: batch.end_page() >= shared_pages,
-                commitments: copies.map(|it| it.map_or(NO_COPY, |it| it.commitment)),
-            })
+        let copies = |batch| listed.map(|it| it.filter(|it| it.batch == batch));
+        let is_locked = |it: &&ListedBatch| it.reached == Reached::Locked;
+        let is_agreed = |it: &&ListedBatch| copies(it.batch).iter().flatten().count() >= nodes;
+        let all = || listed.into_iter().flatten();
+        let batch = all().find(is_locked).or_else(|| all().find(is_agreed))?.batch;
+        Some(LaneBatch {
+            batch,
+            is_last: batch.end_page() >= shared_pages,
+            commitments: copies(batch).map(|it| it.map_or(NO_COPY, |it| it.commitment)),
         })
     }
 }

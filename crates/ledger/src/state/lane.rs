@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use proof::{Batch, Commitment};
 use protocol::{Chain, Credits, LaneTerms, REPLICAS, StoredBatch, Tick};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +43,32 @@ pub struct Lane {
 pub(crate) struct Stranded {
     pub(crate) since: Tick,
     /// By seat.
-    pub(crate) lists: [Option<Arc<[StoredBatch]>>; REPLICAS],
+    pub(crate) lists: [Option<Arc<[ListedBatch]>>; REPLICAS],
+}
+
+/// A [`StoredBatch`] as the ledger keeps it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ListedBatch {
+    pub(crate) batch: Batch,
+    pub(crate) commitment: Commitment,
+    pub(crate) reached: Reached,
+}
+
+/// How far a listed batch has come. Rules 10 stored [`StoredBatch::is_unopened`] in this place, so the
+/// order is that of `false` and `true`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reached {
+    MaybeOpened,
+    Unopened,
+    /// A lock certificate shows that its owner and all three nodes signed for it.
+    Locked,
+}
+
+impl From<&StoredBatch> for ListedBatch {
+    fn from(&StoredBatch { batch, commitment, is_unopened }: &StoredBatch) -> Self {
+        let reached = if is_unopened { Reached::Unopened } else { Reached::MaybeOpened };
+        Self { batch, commitment, reached }
+    }
 }
 
 /// What is held in escrow for a lane that has no batch yet.

@@ -1,6 +1,6 @@
 //! Lanes that too few verifiers remember.
 
-use protocol::calls::lanes::StrandedAt;
+use protocol::calls::lanes::{EndOfLane, LaneEnd, StrandedAt};
 use protocol::*;
 
 use crate::lanes::{ahead, kept, unused_lane};
@@ -26,17 +26,29 @@ fn stranded_lane(nodes: u32) -> (World, LaneId) {
     (world, lane)
 }
 
-/// The node in a seat lists so many single pages, and may have opened the first so many.
-fn list(world: &mut World, lane: LaneId, seat: usize, (held, opened): (u32, u32)) {
-    let node = world.holders(lane.sector)[seat];
+/// So many single pages, of which this node may have opened the first so many.
+fn stored(lane: LaneId, node: u32, (held, opened): (u32, u32)) -> Vec<StoredBatch> {
     let stored = |page| {
         let placed = batch_at(lane.segment, page, 1);
         let commitment = masked_commitment(node, &placed);
         StoredBatch { batch: placed.batch, commitment, is_unopened: page >= opened }
     };
-    let batches = (0..held).map(stored).collect();
-    world.must(&key("node", node), Action::ListStored { lane, batches });
+    (0..held).map(stored).collect()
+}
+
+fn list(world: &mut World, lane: LaneId, seat: usize, pages: (u32, u32)) {
+    let node = world.holders(lane.sector)[seat];
+    world.must(&key("node", node), Action::ListStored { lane, batches: stored(lane, node, pages) });
     world.ledger.assert_invariants();
+}
+
+/// The lock certificate of a lane's first so many single pages.
+fn lock_of(world: &World, lane: LaneId, count: u32) -> Box<Certified<Locked>> {
+    let LockedBatches { batches, lock: signature, .. } = ahead(world, lane, count);
+    let layout = proof::Layout::new(profile().segment_bytes()).unwrap();
+    let chain = batches.iter().try_fold(Chain::EMPTY, |chain, it| chain.then(lane, &layout, it));
+    let statement = world.ledger.lane(lane).unwrap().terms.locked(chain.unwrap());
+    Certified { statement, signature }.into()
 }
 
 #[test]
@@ -134,11 +146,40 @@ fn only_the_treasury_settles_a_dispute_and_keeps_what_two_nodes_hold() {
 }
 
 #[test]
-#[should_panic(expected = "batches that may have receipts were dropped")]
-fn the_treasury_keeps_what_one_honest_node_has_opened() {
-    let (mut world, lane) = stranded_lane(3);
-    list(&mut world, lane, 0, (2, 2));
-    (1..3).for_each(|liar| list(&mut world, lane, liar, (0, 0)));
-    world.must(&treasury(), Action::CloseStranded(lane.sector));
-    assert_eq!(kept(&world, lane), Some(2), "batches that may have receipts were dropped");
+fn a_lane_keeps_what_one_honest_node_has_opened_whatever_the_others_list() {
+    for invented in [0, 2] {
+        let (mut world, lane) = stranded_lane(3);
+        let [liars @ .., honest] = world.holders(lane.sector);
+        for liar in liars {
+            let mut batches = stored(lane, liar, (invented, invented));
+            batches.iter_mut().for_each(|it| it.batch.hash.0[0] ^= 1);
+            world.must(&key("node", liar), Action::ListStored { lane, batches });
+        }
+        world.rejects(&treasury(), Action::CloseStranded(lane.sector), Rejection::Busy);
+        let (batches, lock) = (stored(lane, honest, (3, 2)), lock_of(&world, lane, 2));
+        let opened = LaneEnd::Kept(batches[..2].iter().map(|it| it.batch).collect());
+        world.must(&key("node", honest), Action::ListLocked { batches, lock });
+        assert_eq!(
+            world.ask(EndOfLane(lane)),
+            opened,
+            "batches that may have receipts were dropped"
+        );
+        world.ledger.assert_invariants();
+    }
+}
+
+#[test]
+fn one_node_gets_no_batch_kept_that_its_certificate_does_not_cover() {
+    let tricks: [fn(&mut [StoredBatch], &mut Locked); 2] =
+        [|batches, _| batches[0].batch.hash.0[0] ^= 1, |_, locked| locked.epoch += 1];
+    for trick in tricks {
+        let (mut world, lane) = stranded_lane(3);
+        let liar = world.holders(lane.sector)[0];
+        let (mut batches, mut lock) = (stored(lane, liar, (2, 2)), lock_of(&world, lane, 2));
+        trick(&mut batches, &mut lock.statement);
+        world.must(&key("node", liar), Action::ListLocked { batches, lock });
+        (1..3).for_each(|seat| list(&mut world, lane, seat, (0, 0)));
+        world.must(&treasury(), Action::CloseStranded(lane.sector));
+        assert_eq!(kept(&world, lane), Some(0));
+    }
 }

@@ -2,8 +2,13 @@
 
 use std::convert::Infallible;
 
+use daemon::blocking;
 use protocol::calls::lanes::StrandedAt;
-use protocol::{Action, LaneId, MAX_BATCHES_AHEAD, ReplicaId, StoredBatch, TailSegment};
+use protocol::calls::release::RulesInForce;
+use protocol::{
+    Action, Certified, FOUNDING_RULES, LaneId, Locked, MAX_BATCHES_AHEAD, ReplicaId, StoredBatch,
+    TailSegment,
+};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -23,8 +28,7 @@ impl TailKeeper {
             }
             let Ok(Some(page)) = self.ask(StrandedAt(lane)).await else { continue };
             if !is_listed {
-                let batches = self.stored_from(replica, segment, page);
-                is_listed = self.network.submit(Action::ListStored { lane, batches }).await.is_ok();
+                is_listed = self.list(lane, replica, page).await;
             }
             if is_listed && self.throttle.allows("stranded", replica) {
                 tracing::warn!(
@@ -34,6 +38,30 @@ impl TailKeeper {
                 );
             }
         }
+    }
+
+    /// Says whether the ledger took the list.
+    async fn list(&self, lane: LaneId, replica: ReplicaId, page: u32) -> bool {
+        let batches = self.stored_from(replica, lane.segment, page);
+        if let Some(lock) = self.highest_lock(replica, lane.segment).await {
+            let list = Action::ListLocked { batches: batches.clone(), lock: lock.into() };
+            let is_listed = self.network.submit(list).await.is_ok();
+            // The first list stands, so only rules that know no certificate get one without.
+            if is_listed || self.ask(RulesInForce).await.is_ok_and(|it| it > FOUNDING_RULES) {
+                return is_listed;
+            }
+        }
+        self.network.submit(Action::ListStored { lane, batches }).await.is_ok()
+    }
+
+    async fn highest_lock(&self, replica: ReplicaId, segment: u32) -> Option<Certified<Locked>> {
+        let (masked, network) = (self.masked.clone(), self.network.genesis().key);
+        blocking(move || {
+            let held = masked.batches.in_segment(replica, segment).into_iter().rev();
+            held.filter_map(|it| masked.batches.lock_certificate(&it.key))
+                .find(|lock| lock.is_genuine(&network))
+        })
+        .await
     }
 
     fn stored_from(&self, replica: ReplicaId, segment: u32, page: u32) -> Vec<StoredBatch> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
-use protocol::calls::lanes::{Commit, EndOfLane, LaneEnd, LaneError, Open, TermsOf};
+use protocol::calls::lanes::{Commit, EndOfLane, LaneEnd, LaneError, Open, StrandedAt, TermsOf};
 use protocol::calls::question::*;
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches, Tails, TailsOf};
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
@@ -28,6 +28,7 @@ pub(crate) struct Book {
     frozen_tails: Option<HashMap<PublicKey, Tails>>,
     pub(crate) lanes: HashMap<LaneId, LaneTerms>,
     pub(crate) lane_ends: HashMap<LaneId, LaneEnd>,
+    pub(crate) is_stranded: bool,
     /// Whether it gives lock shares. It does so on one node's word, and only for a whole chain.
     pub(crate) locks: bool,
     pub(crate) opened: Vec<Open>,
@@ -84,6 +85,7 @@ pub(crate) fn router(
         Ok(())
     });
     let router = answer(router, |book, TermsOf(id)| Some(book.lanes.get(&id).cloned()));
+    let router = answer(router, |book, StrandedAt(_)| Some(book.is_stranded.then_some(0)));
     let router = answer(router, |book, EndOfLane(id)| {
         Some(book.lane_ends.get(&id).cloned().unwrap_or(LaneEnd::Forgotten))
     });

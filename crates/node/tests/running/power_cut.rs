@@ -144,6 +144,11 @@ async fn the_evidence_of_a_receipt_outlasts_a_power_cut_right_after_it() {
     let listed = rig.call(&rig.owner, 0, ListCertified { sector: SECTOR, segment: 0 }).await;
     assert_eq!(listed, Ok(vec![receipt.certificate]));
     assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), receipt.marks.0.first());
+    rig.book().is_stranded = true;
+    let Masked { placed, commitment, .. } = masked;
+    let batches = vec![StoredBatch { batch: placed.batch, commitment, is_unopened: false }];
+    let list = Action::ListLocked { batches, lock: rig.book().opened[0].lock.clone().into() };
+    until(async || rig.has_sent(0, list.clone())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
