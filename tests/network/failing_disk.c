@@ -3,6 +3,7 @@
  *   sync                 every sync fails
  *   hang                 every read waits
  *   stall                every write waits
+ *   stuck NAME FROM TO   like the next, but each try waits
  *   bad NAME FROM TO     those bytes of the files with NAME in their paths cannot be read or written */
 
 #define _GNU_SOURCE
@@ -26,6 +27,10 @@ static int fails(enum operation operation, int descriptor, long at, long size) {
         return 0;
     }
     while (strcmp(fault, operation == READ ? "hang" : "stall") == 0) {
+        pause();
+    }
+    while (sscanf(fault, "stuck %63s %ld %ld", name, &from, &to) == 3
+        && strstr(path, name) && at < to && from < at + size) {
         pause();
     }
     errno = EIO;

@@ -140,3 +140,18 @@ async fn a_segment_is_healed_onto_another_disk_if_its_own_hangs_during_the_mend(
     join_all(rig.nodes()[1..].iter().map(Process::kill)).await;
     wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
 }
+
+#[tokio::test]
+async fn a_block_that_is_slow_to_fail_stops_no_other_read_of_its_disk() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(1000));
+    let on_that_block = rig.save("in the first slot", &bytes).await;
+    rig.wait_until_tails_are_deleted().await;
+    let end = node.data_dir.join("shelf-0").metadata().unwrap().len();
+    close_sectors(&rig).await;
+    let receipt = leave_with_one_holder(&rig, &bytes).await;
+    harm(&rig, &format!("stuck /shelf- {} {end}", end - 1));
+    let node = expose(&rig, &node, &node.data_dir).await;
+    _ = rig.read_by_receipt(&on_that_block).await;
+    wait_for("a second try", async || node.log().contains("cannot heal a replica")).await;
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}

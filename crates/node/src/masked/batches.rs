@@ -33,7 +33,7 @@ use super::file;
 use super::pads::PadKey;
 use crate::DeletePermit;
 use crate::rot::{Quarantine, unless_read_only};
-use crate::store::gate::Gate;
+use crate::store::gate::{Gate, Place};
 use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
@@ -469,7 +469,7 @@ impl BatchStore {
 
     fn read_at(&self, held: &BatchFile, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
         let path = held.path.clone();
-        self.gate.read(move || file::read_at(&path, offset, size_bytes))
+        self.gate.read(Place::File(path.clone()), move || file::read_at(&path, offset, size_bytes))
     }
 
     /// Which of these batches are missing or damaged. One that is whole on a read-only disk is neither.

@@ -10,7 +10,7 @@ use daemon::{DataDir, lock};
 use proof::Layout;
 
 use super::files::{Files, Table};
-use super::gate::Gate;
+use super::gate::{Gate, Place};
 use super::precedence::Precedence;
 use super::record::{Entry, RECORD_BYTES, Record};
 use super::slots::Slots;
@@ -265,9 +265,9 @@ impl Disk {
         Ok(())
     }
 
-    /// Whether a write of this slot has failed.
+    /// Whether a write of this slot has failed, or a read of it is stuck.
     pub(super) fn has_failed_at(&self, slot: u32) -> bool {
-        lock(&self.slots).has_failed(slot)
+        lock(&self.slots).has_failed(slot) || self.gate.is_stuck_at(&Place::Slot(slot))
     }
 
     /// Writes a segment over its own damaged self. A crash leaves every sound byte as it was.
@@ -311,7 +311,9 @@ impl Disk {
         let right = record.encode(slot);
         for table in [Table::Main, Table::Mirror] {
             let files = self.files.clone();
-            let found = self.gate.read(move || Ok(files.read_records(table, slot..slot + 1)))?;
+            let found = self
+                .gate
+                .read(Place::Tables, move || Ok(files.read_records(table, slot..slot + 1)))?;
             if !found.into_iter().flatten().any(|bytes| bytes[..] == right) {
                 self.write_records(table, &[(slot, right.clone())])?;
             }
@@ -358,7 +360,7 @@ impl Disk {
         let read = |piece: Range<usize>| {
             let (disk, mut lent) = (self.clone(), std::mem::take(&mut bytes));
             let read = move || disk.files.read(slot, piece.start, &mut lent[piece]).map(|()| lent);
-            self.gate.read(read).map(|filled| bytes = filled)
+            self.gate.read(Place::Slot(slot), read).map(|filled| bytes = filled)
         };
         self.precedence.go_last(size_bytes, read).map(|()| bytes)
     }

@@ -1,12 +1,14 @@
 //! What one disk's failures have shown of it, so that they hold up no work that can avoid it.
 
 use std::io::{self, ErrorKind};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use daemon::lock;
+use itertools::Itertools;
 
 /// A piece of a segment takes milliseconds, or a few seconds behind a large sync.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -14,12 +16,25 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A timeout is counted in steps, so that a pause of the whole process uses up only one.
 const TIMEOUT_STEPS: u32 = 8;
-/// One read may be stuck on a bad block. With this many, it is the disk that hangs.
-const MOST_HUNG_READS: usize = 2;
+/// A read may be stuck on a bad block. It is the disk that hangs if reads of so many places get stuck
+/// in a row, or of so many in all.
+const MOST_STUCK_IN_A_ROW: usize = 2;
+const MOST_STUCK: usize = 8;
+
+/// The part of a disk that a call touches.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Place {
+    Slot(u32),
+    Tables,
+    File(PathBuf),
+    Anywhere,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Gate {
     reads: Abandoned,
+    /// How many places were stuck when a read last succeeded.
+    bad_places: AtomicUsize,
     /// While there is one, no slot is written, since it could land on top of a later write.
     writes: Abandoned,
     /// Whether a write has failed since the last test write that passed.
@@ -30,12 +45,24 @@ impl Gate {
     /// Runs a read on a thread of its own, so that its caller gets away if the disk hangs.
     pub(crate) fn read<T: Send + 'static>(
         &self,
+        place: Place,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        if self.reads.count() >= MOST_HUNG_READS {
+        if self.are_reads_hung() || self.is_stuck_at(&place) {
             return Err(ErrorKind::TimedOut.into());
         }
-        self.reads.run("read", READ_TIMEOUT, read)
+        let outcome = self.reads.run(place, READ_TIMEOUT, read);
+        outcome.inspect(|_| self.bad_places.store(self.reads.places().len(), Ordering::Relaxed))
+    }
+
+    pub(super) fn is_stuck_at(&self, place: &Place) -> bool {
+        self.reads.places().contains(place)
+    }
+
+    fn are_reads_hung(&self) -> bool {
+        let stuck = self.reads.places().len();
+        let bad = self.bad_places.fetch_min(stuck, Ordering::Relaxed);
+        stuck >= MOST_STUCK.min(bad + MOST_STUCK_IN_A_ROW)
     }
 
     /// The same for a change to the slots.
@@ -44,7 +71,7 @@ impl Gate {
         change: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         self.check_answers()?;
-        self.writes.run("write", WRITE_TIMEOUT, change)
+        self.writes.run(Place::Anywhere, WRITE_TIMEOUT, change)
     }
 
     /// Runs a write unless the disk hangs, and notes a failure.
@@ -59,7 +86,7 @@ impl Gate {
     }
 
     pub(super) fn is_hung(&self) -> bool {
-        self.reads.count() >= MOST_HUNG_READS || self.writes.count() > 0
+        self.are_reads_hung() || !self.writes.places().is_empty()
     }
 
     fn check_answers(&self) -> io::Result<()> {
@@ -69,28 +96,28 @@ impl Gate {
 
 /// The calls that have timed out. They cannot be cancelled.
 #[derive(Debug, Default)]
-struct Abandoned(Mutex<Vec<JoinHandle<()>>>);
+struct Abandoned(Mutex<Vec<(Place, JoinHandle<()>)>>);
 
 impl Abandoned {
     fn run<T: Send + 'static>(
         &self,
-        name: &str,
+        place: Place,
         timeout: Duration,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (sender, outcome) = mpsc::channel();
         let thread =
-            thread::Builder::new().name(name.into()).spawn(move || _ = sender.send(call()))?;
+            thread::Builder::new().name("disk".into()).spawn(move || _ = sender.send(call()))?;
         let step = |_| outcome.recv_timeout(timeout / TIMEOUT_STEPS).ok();
         (0..TIMEOUT_STEPS).find_map(step).unwrap_or_else(|| {
-            lock(&self.0).push(thread);
+            lock(&self.0).push((place, thread));
             Err(ErrorKind::TimedOut.into())
         })
     }
 
-    fn count(&self) -> usize {
-        let mut threads = lock(&self.0);
-        threads.retain(|thread| !thread.is_finished());
-        threads.len()
+    fn places(&self) -> Vec<Place> {
+        let mut calls = lock(&self.0);
+        calls.retain(|(_, thread)| !thread.is_finished());
+        calls.iter().map(|(place, _)| place).unique().cloned().collect()
     }
 }
