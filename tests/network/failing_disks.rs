@@ -155,3 +155,16 @@ async fn a_block_that_is_slow_to_fail_stops_no_other_read_of_its_disk() {
     wait_for("a second try", async || node.log().contains("cannot heal a replica")).await;
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn a_bad_block_in_one_table_damages_no_segment_and_stops_no_seal() {
+    let (rig, node) = three_nodes().await;
+    rig.save("before", &random_bytes(1000)).await;
+    rig.wait_until_tails_are_deleted().await;
+    harm(&rig, "bad /table-mirror- 0 4096");
+    let node = expose(&rig, &node, &node.data_dir).await;
+    rig.wait_for_windows(1).await;
+    assert!(!node.log().contains("a segment is damaged"));
+    save_patiently(&rig, "after", &random_bytes(1000)).await;
+    rig.wait_until_tails_are_deleted().await;
+}

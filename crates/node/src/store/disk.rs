@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 use std::time::{Duration, Instant};
 
 use daemon::{DataDir, lock};
@@ -65,6 +65,7 @@ pub(super) struct Disk {
     is_read_only: AtomicBool,
     precedence: Precedence,
     gate: Gate,
+    table_warning: Once,
 }
 
 impl Disk {
@@ -84,6 +85,7 @@ impl Disk {
             is_read_only: false.into(),
             precedence: Precedence::default(),
             gate: Gate::default(),
+            table_warning: Once::new(),
         })
     }
 
@@ -288,9 +290,17 @@ impl Disk {
         let records: Vec<_> =
             fillings.iter().map(|one| (one.slot, one.record.encode(one.slot))).collect();
         (self.precedence.store_last(size_bytes, || self.change(write)))
-            .inspect_err(|_| lock(&self.slots).note_failure(fillings.iter().map(|it| it.slot)))
-            .and_then(|()| self.write_records(Table::Main, &records))
-            .and_then(|()| self.write_records(Table::Mirror, &records))
+            .inspect_err(|_| lock(&self.slots).note_failure(fillings.iter().map(|it| it.slot)))?;
+        // Either copy is enough, or a bad block in one would rest the disk for each slot that it covers.
+        let [main, mirror] = [Table::Main, Table::Mirror].map(|table| {
+            self.write_records(table, &records).inspect_err(|it| self.warn_of_table(table, it))
+        });
+        main.or(mirror)
+    }
+
+    fn warn_of_table(&self, table: Table, error: &io::Error) {
+        let warn = || tracing::warn!(?table, %error, "cannot write one copy of a disk's table");
+        self.table_warning.call_once(warn);
     }
 
     fn write_records(&self, table: Table, records: &[(u32, Vec<u8>)]) -> io::Result<()> {
@@ -307,18 +317,18 @@ impl Disk {
     }
 
     /// Writes a slot's record again in each copy of the table that has lost it.
-    pub(super) fn refresh_record(&self, slot: u32, record: &Record) -> io::Result<()> {
+    pub(super) fn refresh_record(&self, slot: u32, record: &Record) {
         let right = record.encode(slot);
         for table in [Table::Main, Table::Mirror] {
             let files = self.files.clone();
-            let found = self
-                .gate
-                .read(Place::Tables, move || Ok(files.read_records(table, slot..slot + 1)))?;
-            if !found.into_iter().flatten().any(|bytes| bytes[..] == right) {
-                self.write_records(table, &[(slot, right.clone())])?;
+            let read = move || Ok(files.read_records(table, slot..slot + 1));
+            if let Ok(found) = self.gate.read(Place::Tables, read)
+                && !found.into_iter().flatten().any(|bytes| bytes[..] == right)
+                && let Err(error) = self.write_records(table, &[(slot, right.clone())])
+            {
+                self.warn_of_table(table, &error);
             }
         }
-        Ok(())
     }
 
     /// The only way to free a slot that could ever be read.

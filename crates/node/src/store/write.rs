@@ -165,7 +165,8 @@ impl Store {
         })?;
         let _surgery = lock(&self.surgery);
         let held = self.held(replica, index)?;
-        Ok(held.disk.refresh_record(held.spot.slot, &held.record)?)
+        held.disk.refresh_record(held.spot.slot, &held.record);
+        Ok(())
     }
 
     /// Whether a segment passes its scrub, or does after all the mending that takes no peer.
