@@ -48,6 +48,11 @@ ssize_t pwrite64(int descriptor, const void *bytes, size_t size, off64_t at) {
     return fails(WRITE, descriptor, at, size) ? -1 : syscall(SYS_pwrite64, descriptor, bytes, size, at);
 }
 
+ssize_t write(int descriptor, const void *bytes, size_t size) {
+    long at = lseek(descriptor, 0, SEEK_CUR);
+    return at >= 0 && fails(WRITE, descriptor, at, size) ? -1 : syscall(SYS_write, descriptor, bytes, size);
+}
+
 int fsync(int descriptor) {
     return fails(SYNC, descriptor, 0, 0) ? -1 : syscall(SYS_fsync, descriptor);
 }

@@ -168,3 +168,20 @@ async fn a_bad_block_in_one_table_damages_no_segment_and_stops_no_seal() {
     save_patiently(&rig, "after", &random_bytes(1000)).await;
     rig.wait_until_tails_are_deleted().await;
 }
+
+#[tokio::test]
+async fn a_masked_batch_on_a_bad_block_is_healed_into_another_file() {
+    let (rig, node) = three_nodes().await;
+    let tails = node.data_dir.join("tails-1");
+    let node = expose(&rig, &node, &tails).await;
+    wait_for("a batch that is spoilt before its seal", async || {
+        _ = std::fs::remove_file(rig.path("fault"));
+        save_patiently(&rig, "file", &random_bytes(40_000)).await;
+        let files = std::fs::read_dir(&tails).unwrap().flatten();
+        let batch = files.max_by_key(|it| it.metadata().map_or(0, |it| it.len())).unwrap();
+        harm(&rig, &format!("bad {} 8192 12288", batch.file_name().display()));
+        rig.wait_until_tails_are_deleted().await;
+        node.log().contains("healed a masked batch")
+    })
+    .await;
+}

@@ -242,7 +242,8 @@ impl BatchStore {
     }
 
     /// Keeps a masked batch, and returns its commitment once it would outlast a power cut. A batch
-    /// that is held and damaged is written over itself, which changes no sound byte.
+    /// that is held and damaged is written over itself, which changes no sound byte. If that fails, it
+    /// moves to another file.
     pub(super) fn put(
         &self,
         replica: Replica,
@@ -260,13 +261,30 @@ impl BatchStore {
             file.write_all(masked)?;
             file.sync_data()
         };
+        let write_anew = || {
+            let (path, blank) = self.take_blank()?;
+            write(blank).inspect_err(|_| remove_with_marker(&path))?;
+            io::Result::Ok(BatchFile {
+                path,
+                offset: frame.len(),
+                replica,
+                trees: BatchTrees::new(page_roots),
+                written: SystemTime::now(),
+                is_suspect: false.into(),
+            })
+        };
         let held = lock(&self.index).files.get(&key).cloned();
         if let Some(held) = held {
             if !held.is_suspect.load(Ordering::Relaxed) && self.verify(&key).is_ok() {
                 return Ok(commitment);
             }
             file::ensure_folder(&self.folder)?;
-            write(File::options().write(true).create(true).truncate(false).open(&held.path)?)?;
+            let rewritten =
+                File::options().write(true).create(true).truncate(false).open(&held.path);
+            let held = match rewritten.and_then(write) {
+                Ok(()) => held,
+                Err(_) => self.replace(key, &held, write_anew()?),
+            };
             if !lock(&self.index).unsaved.contains_key(&key) {
                 File::create(held.marker())?;
             }
@@ -275,16 +293,7 @@ impl BatchStore {
             return Ok(commitment);
         }
 
-        let (path, blank) = self.take_blank()?;
-        write(blank).inspect_err(|_| remove_with_marker(&path))?;
-        let written = BatchFile {
-            path,
-            offset: frame.len(),
-            replica,
-            trees: BatchTrees::new(page_roots),
-            written: SystemTime::now(),
-            is_suspect: false.into(),
-        };
+        let written = write_anew()?;
         let mut index = lock(&self.index);
         if let Entry::Vacant(place) = index.files.entry(key) {
             place.insert(Arc::new(written));
@@ -296,6 +305,22 @@ impl BatchStore {
             remove_with_marker(&written.path);
         }
         Ok(commitment)
+    }
+
+    /// Puts a durable file in place of one that cannot be written. That one goes into quarantine, or the
+    /// file system would give its bad block to the next batch.
+    fn replace(&self, key: BatchKey, old: &BatchFile, new: BatchFile) -> Arc<BatchFile> {
+        let new = Arc::new(new);
+        lock(&self.index).files.insert(key, new.clone());
+        for extension in EVIDENCE_EXTENSIONS {
+            let beside = |it: &BatchFile| self.certificate_path(&it.path).with_extension(extension);
+            _ = std::fs::rename(beside(old), beside(&new));
+        }
+        if let Err(error) = file::sync(&self.certificates).and(self.quarantine.take(&old.path)) {
+            tracing::warn!(%error, "cannot put away a masked batch's old file");
+        }
+        file::remove(&old.marker());
+        new
     }
 
     fn take_blank(&self) -> io::Result<(PathBuf, File)> {
