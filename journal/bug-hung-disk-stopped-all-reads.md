@@ -16,4 +16,4 @@ It may still land, so no slot of that disk is written until it has ended. A lock
 
 **The cost.** A cold read starts a thread for each piece. On a quick disk the pieces double from 128 KiB. So does each read of a masked batch and each write of a slot, and a sealed segment is copied once more in memory. This has not been timed.
 
-**What remains.** Calls that only look at a disk, such as asking for its free room, have no timeout. Nor has the reading of its table when it is attached.
+**What remains.** Calls that only look at a disk, such as asking for its free room, have no timeout.

@@ -185,3 +185,13 @@ async fn a_masked_batch_on_a_bad_block_is_healed_into_another_file() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_node_starts_and_serves_beside_a_disk_that_hangs() {
+    let ((rig, node), bytes) = (three_nodes().await, random_bytes(1000));
+    let receipt = leave_with_one_holder(&rig, &bytes).await;
+    let [second] = add_disks(&rig, &node, 100 << 20).await;
+    harm(&rig, "stall");
+    let node = expose(&rig, &node, &second).await;
+    wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
+}

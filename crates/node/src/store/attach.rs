@@ -1,8 +1,11 @@
 //! Disks that come and go.
 
-use std::io;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, RwLock, Weak};
+use std::time::Duration;
+use std::{io, thread};
 
 use client::Network;
 use daemon::{DataDir, FileError, lock};
@@ -12,8 +15,12 @@ use super::disk::Disk;
 use super::files::Files;
 use super::index::{Index, Spot};
 use super::mount::Mounts;
+use super::record::Record;
 use super::{State, Store};
 use crate::DiskConfig;
+
+/// The table of a full hard disk takes a few seconds to read.
+const LOAD_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What marks a folder as this node's, so that it never takes another's disk for an empty one.
 #[derive(Debug, Clone)]
@@ -46,6 +53,16 @@ pub enum OpenError {
     #[error("{0}: {1}")]
     Table(String, io::Error),
 }
+
+/// A disk whose table has been read.
+pub(super) struct Loaded {
+    config: DiskConfig,
+    disk: Arc<Disk>,
+    records: Vec<(u32, Record)>,
+}
+
+/// The disks that are still being read, by number.
+pub(super) type Loading = HashMap<u16, mpsc::Receiver<Result<Loaded, OpenError>>>;
 
 /// The place for one configured disk.
 #[derive(Debug)]
@@ -81,8 +98,17 @@ impl Store {
         let bay = |config| Bay { config, disk: None, last: Weak::new() };
         let bays = disks.into_iter().take(u16::MAX.into()).map(bay).collect();
         let state = RwLock::new(State { bays, index: Index::default() });
-        let store = Self { layout, stamp, mounts, state, surgery: Mutex::default() };
-        first.map_or(Ok(()), |first| store.attach(0, &first))?;
+        let store = Self {
+            layout,
+            stamp,
+            mounts,
+            state,
+            surgery: Mutex::default(),
+            loading: Mutex::default(),
+        };
+        if let Some(first) = first {
+            store.take_up(0, store.loader(first)()?);
+        }
         store.check_disks();
         Ok(store)
     }
@@ -111,10 +137,9 @@ impl Store {
             }
         }
         self.free_stranded_slots();
-        // A folder that is gone is not made again: it may be on a disk that is no longer mounted.
-        for (number, config) in self.vacant().iter().filter(|(_, config)| config.path.is_dir()) {
-            match self.attach(*number, config) {
-                Ok(()) => changed = true,
+        for (number, config) in self.vacant() {
+            match self.attach(number, config) {
+                Ok(is_attached) => changed |= is_attached,
                 Err(error) => tracing::error!(%error, "cannot use a disk"),
             }
         }
@@ -134,25 +159,60 @@ impl Store {
         vacant.map(|(number, bay)| (number, bay.config.clone())).collect()
     }
 
-    fn attach(&self, number: u16, config: &DiskConfig) -> Result<(), OpenError> {
-        if let Some(mounts) = self.mounts.as_ref().filter(|_| !Files::are_in(&config.path)) {
-            mounts.check(&config.path)?;
+    /// Says whether the disk was there, and has been read. One that takes long is left for a later call.
+    fn attach(&self, number: u16, config: DiskConfig) -> Result<bool, OpenError> {
+        let mut loading = lock(&self.loading);
+        let (outcome, patience) = loading.remove(&number).map_or_else(
+            || {
+                let (load, (sender, outcome)) = (self.loader(config.clone()), mpsc::channel());
+                // A folder that is gone is not made again: it may be on a disk that is no longer mounted.
+                let load = move || config.path.is_dir().then(|| _ = sender.send(load()));
+                _ = thread::Builder::new().name("attach".into()).spawn(load);
+                (outcome, LOAD_PATIENCE)
+            },
+            |outcome| (outcome, Duration::ZERO),
+        );
+        match outcome.recv_timeout(patience) {
+            Ok(loaded) => {
+                self.take_up(number, loaded?);
+                return Ok(true);
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                if !patience.is_zero() {
+                    tracing::error!(disk = number, "going on without a disk until it answers");
+                }
+                loading.insert(number, outcome);
+            }
+            Err(RecvTimeoutError::Disconnected) => {}
         }
-        let folder = self.stamp.claim(&config.path)?;
-        self.mounts.iter().for_each(|mounts| mounts.note(&config.path));
-        let table_error = |error| OpenError::Table(config.path.display().to_string(), error);
-        let disk = Disk::open(folder, self.layout, config.segments(&self.layout));
-        let disk = Arc::new(disk.map_err(table_error)?);
+        Ok(false)
+    }
 
+    /// All that attaching asks of a disk. It holds none of the store's locks, since it may hang.
+    fn loader(&self, config: DiskConfig) -> impl FnOnce() -> Result<Loaded, OpenError> + use<> {
+        let (stamp, mounts, layout) = (self.stamp.clone(), self.mounts.clone(), self.layout);
+        move || {
+            if let Some(mounts) = mounts.filter(|_| !Files::are_in(&config.path)) {
+                mounts.check(&config.path)?;
+            }
+            let folder = stamp.claim(&config.path)?;
+            let table_error = |error| OpenError::Table(config.path.display().to_string(), error);
+            let disk = Disk::open(folder, layout, config.segments(&layout)).map_err(table_error)?;
+            let mut records = Vec::new();
+            disk.load(|slot, record| records.push((slot, record))).map_err(table_error)?;
+            Ok(Loaded { config, disk: disk.into(), records })
+        }
+    }
+
+    fn take_up(&self, number: u16, Loaded { config, disk, records }: Loaded) {
+        self.mounts.iter().for_each(|mounts| mounts.note(&config.path));
         let _surgery = lock(&self.surgery);
-        let loaded = disk.load(|slot, record| {
+        for (slot, record) in records {
             self.state_mut().index.insert(&record, Spot { disk: number, slot });
-        });
-        loaded.map_err(table_error).inspect_err(|_| self.detach(number))?;
+        }
         let (last, disk) = (Arc::downgrade(&disk), Some(disk));
         self.state_mut().bays[usize::from(number)] = Bay { config: config.clone(), disk, last };
         tracing::info!(disk = number, path = %config.path.display(), "disk attached");
-        Ok(())
     }
 
     fn detach(&self, number: u16) {

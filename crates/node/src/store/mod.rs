@@ -86,6 +86,7 @@ pub struct Store {
     state: RwLock<State>,
     /// Held to change or free a slot that is in use, so that it is not reused meanwhile.
     surgery: Mutex<()>,
+    loading: Mutex<attach::Loading>,
 }
 
 #[derive(Debug)]

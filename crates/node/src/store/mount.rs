@@ -33,7 +33,7 @@ pub(crate) fn check_mounted(data_dir: &Path, key_file: &Path) -> Result<(), File
 
 /// Where each of the node's folders last had its file system mounted. The record lies beside the
 /// node's key, which is on none of those disks.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Mounts(PathBuf);
 
 impl Mounts {
