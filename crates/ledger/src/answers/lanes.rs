@@ -25,6 +25,12 @@ impl Ledger {
         self.lane(id).is_none() && (has_batches || self.is_closed(id.sector))
     }
 
+    /// Whether any of a lane's nodes answered its latest challenge. Any other fault freezes the lane.
+    pub fn has_present_node(&self, id: LaneId) -> bool {
+        let sector = self.tables.sectors.get(id.sector);
+        sector.is_some_and(|it| it.seats.iter().any(|seat| self.is_present(seat.node())))
+    }
+
     /// Whether the ledger has this batch with these commitments. It forgets a segment's batches a
     /// window after all three nodes have sealed it.
     pub fn keeps_batch(&self, LaneId { sector, segment }: LaneId, asked: &LaneBatch) -> bool {

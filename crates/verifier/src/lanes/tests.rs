@@ -496,3 +496,15 @@ fn without_its_latest_journal_it_neither_votes_nor_gives_a_tip() {
     world.voters[0] = Voter::new(key(0).public(), 1, old_journal);
     assert!(matches!(world.poll(0)[..], [Vote::Journal { id: 3.., replaces: Some(2) }]));
 }
+
+#[test]
+fn a_batch_waits_while_the_ledger_shows_all_three_of_its_nodes_failing() {
+    let mut world = World::new();
+    let sent = world.batch(Chain::EMPTY, 1);
+    for seat in 0..REPLICAS {
+        ledger::synthetic::set_silence(&mut world.ledger, LANE.sector, seat, 1);
+    }
+    assert_eq!(world.commit(&sent.signed), Err(LaneError::Pending));
+    ledger::synthetic::set_silence(&mut world.ledger, LANE.sector, 0, 0);
+    assert_eq!(world.commit(&sent.signed), Ok(sent.chain));
+}

@@ -94,6 +94,10 @@ impl Voter {
         if lane.is_frozen || votes.is_frozen {
             return Err(LaneError::Frozen);
         }
+        // The owner may not have heard yet, and its file would begin with no replica passing.
+        if !ledger.has_present_node(id) {
+            return Err(LaneError::Pending);
+        }
         if (votes.head.batches + 1..=commits.first).contains(&lane.chain.batches) {
             if !votes.locked().all(|batch| ledger.keeps_batch(id, batch)) {
                 return Err(LaneError::Abstains);
