@@ -26,8 +26,7 @@ pub(crate) async fn is_locked(
     let batch = SignedBatch { header: call.header.clone(), commits };
     let lock =
         payer.network.lock_batch(terms, |_| vec![batch.clone()], call.header.statement.index);
-    let patience = payer.network.genesis().profile.deadline();
-    timeout(patience, lock).await.is_ok_and(|lock| lock.is_ok())
+    timeout(rig::PATIENCE, lock).await.expect("neither a lock nor a refusal").is_ok()
 }
 
 async fn gets_no_receipt(kind: Kind) {
@@ -160,6 +159,11 @@ async fn a_batch_that_alters_what_came_before_is_never_locked() {
     }
     assert_eq!(payer.close_lane(terms.id).await, kept(&[&saved]));
     scene.keeps(&sector, placed(&saved), &saved.bytes).await;
+
+    // The same keys do get a batch locked that alters nothing.
+    let next = payer.open_lane(&sector, 1).await.unwrap();
+    let call = payer.sign(&next, None, 3);
+    assert!(is_locked(payer, &next, &call, signed_by_all(&scene, &call, &commits)).await);
 }
 
 #[tokio::test]
