@@ -39,8 +39,8 @@ pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
 pub use lane::Lane;
-pub(crate) use lease::{Lease, UnheededByLease};
 pub(crate) use lane::{Journal, ListedBatch, Reached, Stranded, Unused};
+pub(crate) use lease::{Lease, UnheededByLease};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
