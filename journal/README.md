@@ -341,3 +341,42 @@ These are fixed, or went with the code that had them:
 - [Two writers deleted each other's empty batch files](bug-writers-deleted-each-others-blanks.md)
 - [The tests that failed now and then](unsteady-tests.md)
 - [What the first fixes after release 0.2.0 cost, and how far they were checked](cost-of-the-first-fixes.md)
+- [The access log held a file open for every key](bug-access-log-held-files-open.md)
+- [An audit that could not begin left "All passed" standing](bug-audit-left-an-old-report.md)
+- [AWS CLI 2 exited 0 for a copy that was refused after its early 200](bug-aws-cli-2-overlooked-a-late-error.md)
+- [A backup from over a term ago served deleted files](bug-backup-from-a-term-ago.md)
+- [A masked batch on a bad block was never healed](bug-bad-block-in-a-masked-batch.md)
+- [A bad block in one table faulted sound replicas](bug-bad-block-in-a-table.md)
+- [A cancelled COMMIT blocked a key until a restart](bug-cancelled-commit-blocked-a-key.md)
+- [A rebuild could not certify a batch that had a receipt](bug-certificate-was-not-on-the-nodes.md)
+- [A damaged catalogue was migrated as sound](bug-damaged-catalogue-was-migrated.md)
+- [A job that runs once a window could fail for ever with no alert](bug-failing-renewals-raised-no-alert.md)
+- [The gateways of a layout speak plain HTTP](bug-layout-speaks-plain-http.md)
+- [One dead verifier and a lost catalogue stopped writes for ten minutes](bug-lost-catalogue-and-a-dead-verifier.md)
+- [A lab was charged for renewing a file that was lost](bug-lost-file-was-charged.md)
+- [A lost sector was renewed for as long as a file that was rescued from it](bug-lost-sector-renewed-for-ever.md)
+- [Rows that a gateway of release 0.2 would misread](bug-marker-rows.md)
+- [A new usage file forgot a doubt, and a deleted file returned](bug-new-usage-file-forgot-a-doubt.md)
+- [A newer verifier could not join a ledger of release 0.1](bug-newcomer-on-an-old-ledger.md)
+- [A node did not start while an extra disk hung](bug-no-start-beside-a-hung-disk.md)
+- [A catalogue that was never lost was doubted for a sector of its own](bug-own-sector-was-doubted.md)
+- [Acknowledged parts vanished with the catalogue](bug-parts-lost-with-the-catalogue.md)
+- [`gateway price` took a gateway of release 0.1 down](bug-price-stopped-an-old-gateway.md)
+- [Ctrl-C on `put -` left the stream in `TMPDIR`](bug-put-left-its-input-behind.md)
+- [pyarrow could not save a large file, or move an older one](bug-pyarrow-timed-out.md)
+- [A rebuild without the usage file refunded files that had ended](bug-rebuild-forgot-charges.md)
+- [`receipts` took two versions for one](bug-receipts-confused-two-versions.md)
+- [`renew --days` succeeded on a listing that might lack files](bug-renew-ignored-an-incomplete-listing.md)
+- [A resent file was refused for credit that it did not need](bug-resend-refused-for-credit.md)
+- [A dump that was restored under open connections gave stale answers](bug-restore-under-open-connections.md)
+- [The roles on one machine run as one user](bug-roles-share-a-user.md)
+- [A file behind a lost segment never got a sealed receipt](bug-seal-behind-a-lost-segment.md)
+- [One slow block made a node refuse every read of its disk](bug-slow-block-shut-a-disk.md)
+- [A renewal that went on was called refused, and a batch delete that succeeded was called failed](bug-slow-renewal-called-refused.md)
+- [The completion of a small upload got SlowDown while puts waited](bug-small-completion-gets-slowdown.md)
+- [A gateway that is put back with its memory gives stale answers](bug-snapshot-with-memory.md)
+- [A test's stopped network could lose its ports](bug-stopped-test-network-lost-its-ports.md)
+- [`tenant list` called credit "left" that a lock had set aside](bug-tenant-list-overlooked-locks.md)
+- [A file that the gateway could not pay for raised no alert](bug-unaffordable-renewal-raised-no-alert.md)
+- [Four open bugs of an unread sector](bug-what-an-unread-sector-costs.md)
+- [Changing the rules in place](changing-rules-in-place.md)
