@@ -23,7 +23,11 @@ Giving up only when a successor exists was rejected, since the successor can die
 
 The repair of a dead disk starts after `repair_after` strikes, and no longer after one window. The ledger charges the same for both.
 
-## What remains
+## Seats that are given up already
 
-The ledger's rules are unchanged. A seat that an earlier build gave up still needs a fourth operator. So does one that the ledger itself marks as given up, because a repair was not delivered for its decode.
-The rules must deal such a repair back to the seat's own node when it has no other place. `a_replica_that_was_given_up_is_dealt_back_if_no_other_operator_can_take_it` is expected to fail until then.
+A seat that an earlier release gave up still needed a fourth operator. So did one that the ledger marks as given up, because a repair was not delivered for its decode.
+
+Under rules 11, a replica whose repair has no place is dealt back: it becomes an ordinary failing replica, which its node heals and proves. That waits until its strikes make it due anyway, so giving up gains nothing. A repaired replica must be decoded again before it earns.
+Dealing a real repair to the seat's own node was rejected. The node would seal what it has already, and pay its repair fee and any forfeit to itself.
+
+The tests are `a_replica_that_was_given_up_is_dealt_back_if_no_other_operator_can_take_it` and `an_undelivered_repair_that_is_dealt_back_earns_nothing_until_it_has_been_decoded`. A forged replica is never dealt back.

@@ -12,5 +12,5 @@
 
 **The cost.** Healing starts as much later as the lane takes to close.
 
-**What remains.** The node waits 10 s at most, so a lane that is slower to close, such as a stranded one, can still cause this. The rules should not recheck a segment that may grow.
-`a_segment_is_not_rechecked_while_its_lane_is_open` is expected to fail until they change.
+**A slow lane.** The node waits 10 s at most, so a lane that was slower to close, such as a stranded one, could still cause this. Under rules 11 the ledger does not recheck a segment that may grow, and starts the recheck when its lane closes.
+`a_segment_is_not_rechecked_while_its_lane_is_open` shows that.

@@ -1,13 +1,14 @@
 # An honest repairer's pay goes to the treasury
 
-This bug is open.
-
 **Who found it.** An independent tester, a model. It was seen once on real processes.
 
 **How it showed.** Verifiers had a backlog of repairs to decode when the sectors ended. The treasury got all that had been withheld for those repairs, although no repairer had failed a window.
 
 **The cause.** `vacate` settles a decode that is still to come as if it had failed, whatever the reason that the replica leaves its seat.
 
-**What a fix needs.** New rules. Paying without the decode would reward a fake repair of a sector that is about to end, so the copy should be kept until it has been decoded.
+**The fix.** Under rules 11 a sector is kept after its term until its repairs have been decoded, as it already was for the check of a seal. That ends if the repair falls due, or after `redeem_windows`.
+Paying without the decode was rejected, since it would reward a fake repair of a sector that is about to end.
 
-**The test.** `an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode` is expected to fail.
+**The test.** `an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode`.
+
+**The cost.** All three nodes keep and prove the sector meanwhile, unpaid. If the verifiers' backlog outlasts the term by `redeem_windows`, two weeks on `production`, the treasury still gets the pay.

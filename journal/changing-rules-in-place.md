@@ -26,4 +26,4 @@ To keep the way back open for as long as before, a verifier asks its peers for t
 - The head's page is numbered by the rules in force, so release 0.2 cannot read a later checkpoint that it fetches from its peers.
 - A node counts as outdated only if it lacks lanes. Comparing with the latest rules would have stopped all uploads until three operators had upgraded, and changed the digest under rules 10.
 
-**Tests.** `crates/ledger/tests/rules/new_rules.rs`, and `a_ledger_of_release_0_2_gets_the_new_rules_and_a_replay_of_its_log_agrees`. `tools/upgrade/rolling.py` runs a committee of both releases under load, goes back, and checks that the old binary refuses a verifier that has voted.
+**Tests.** `crates/ledger/tests/rules/new_rules.rs`, and `a_ledger_of_release_0_2_gets_the_new_rules_and_a_replay_of_its_log_agrees`. `changed_rules.rs` pins what rules 10 compute in the scene of each changed rule. `tools/upgrade/rolling.py` runs a committee of both releases under load, goes back, and checks that the old binary refuses a verifier that has voted.

@@ -73,7 +73,7 @@ impl Ledger {
         let (tables, totals) = (&self.tables, &self.head.totals);
         let saved = || tables.sectors.iter().filter(|(_, sector)| sector.segments > 0);
         assert_eq!(saved().count() as u64, totals.saved_sectors, "sectors");
-        let short = saved().filter(|(id, _)| self.passing_replicas(*id) < REPLICAS);
+        let short = saved().filter(|(id, _)| self.is_under_replicated(*id));
         assert_eq!(short.count() as u64, totals.under_replicated, "under-replicated");
         assert_eq!(tables.endings.len(), tables.sectors.len(), "endings");
         for (id, sector) in tables.sectors.iter() {

@@ -9,7 +9,7 @@
 //! holder serves the segment.
 
 use proof::{Dice, Seed};
-use protocol::{NodeId, PublicKey, REPLICAS, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
+use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
 
 use super::require;
 use super::retired::Holder;
@@ -119,9 +119,13 @@ impl Ledger {
         sectors.rotate_left(start);
         for sector in sectors {
             self.record_losses(sector);
-            for holder in self.holders(sector).collect::<Vec<_>>() {
-                self.recheck(holder.replica);
-            }
+            self.recheck_holders(sector);
+        }
+    }
+
+    pub(super) fn recheck_holders(&mut self, sector: SectorId) {
+        for holder in self.holders(sector).collect::<Vec<_>>() {
+            self.recheck(holder.replica);
         }
     }
 
@@ -153,6 +157,9 @@ impl Ledger {
         let damage = self.damage_of(holder.replica);
         let own = if holder.place.is_some() { damage.unreadable } else { SegmentSet::EMPTY };
         let wanted = own | (self.segments_in_doubt(holder.replica.sector) - damage.placeholders);
+        // A recheck copies the segment's data root, which changes until its lane has closed.
+        let filling = self.filling(holder.replica.sector).filter(|_| self.has_rules_11());
+        let [own, wanted] = [own, wanted].map(|it| it - filling.into_iter().collect());
         let seed = Seed::of(&self.head.next_inspection.to_le_bytes());
         let reported = (own - damage.confirmed).iter().next();
         reported.or_else(|| draw_segment(&mut Dice::new(&seed, "recheck", &[]), wanted))
@@ -225,7 +232,7 @@ impl Ledger {
 
     /// Makes a change to a sector, and keeps the count of under-replicated sectors true.
     pub(super) fn recounting(&mut self, sector: SectorId, change: impl FnOnce(&mut Self)) {
-        let count = |ledger: &Self| u64::from(ledger.passing_replicas(sector) < REPLICAS);
+        let count = |ledger: &Self| u64::from(ledger.is_under_replicated(sector));
         let before = count(self);
         change(self);
         self.head.totals.under_replicated =

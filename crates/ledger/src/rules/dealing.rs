@@ -146,8 +146,10 @@ impl Ledger {
                 is_eligible(host, false) && host.suits(segments, &others, Apart::ByOperator)
             };
             let node = self.node_to_reseal_in_place(replica.sector, suits);
-            self.head.totals.repairs_without_a_place +=
-                u64::from(node.is_none() && rivals.is_empty());
+            if node.is_none() && rivals.is_empty() {
+                self.head.totals.repairs_without_a_place += 1;
+                self.deal_back(replica);
+            }
             return node;
         };
         let suits =

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use proof::{Dice, Seed};
-use protocol::{Credits, Finding, NodeId, ReplicaId, Scope, SegmentSet};
+use protocol::{Credits, Finding, NodeId, ReplicaId, Scope, SectorId, SegmentSet};
 
 use super::damage::draw_segment;
 use super::retired::Holder;
-use crate::state::{Health, Inspection, Place, Subject};
+use crate::state::{Health, Inspection, Place, Seat, Subject};
 use crate::{Ledger, judging};
 
 /// A service inspection that verifiers cannot agree on makes way for a fresh one after this long.
@@ -31,6 +31,20 @@ impl Ledger {
         node.held.unchecked_segments += u64::from(segments);
         self.head.totals.repairs_unchecked += 1;
         self.request(inspection);
+    }
+
+    /// Whether a sector that has ended is kept for the decode of a repair, on which its node's
+    /// pay depends. Verifiers have as long for that as for a redemption.
+    pub(super) fn awaits_a_decode(&self, id: SectorId) -> bool {
+        let sector = &self.tables.sectors[id];
+        let is_awaited = |seat: &Seat| {
+            self.inspection(Scope::Backlog, seat.replica(id)).is_some()
+                && !self.tables.holdings[seat.place]
+                    .is_due(self.head.window, self.profile().repair_after)
+        };
+        self.has_rules_11()
+            && self.head.window < sector.ends.after(self.profile().redeem_windows)
+            && sector.seats.iter().any(is_awaited)
     }
 
     /// Asks for one random segment from each node whose turn it is: every node once a window.

@@ -242,6 +242,9 @@ impl Ledger {
         if let Some(requester) = lane.demand.filter(|_| lane.chain.batches > 0) {
             self.ask_holders(sector, lane.terms.id.segment, requester);
         }
+        if self.has_rules_11() && self.tables.damage.contains(sector) {
+            self.recheck_holders(sector);
+        }
         if segments > 0 {
             self.queue_repairs(sector);
         }

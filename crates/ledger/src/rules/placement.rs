@@ -6,7 +6,7 @@ use proof::Dice;
 use protocol::{NodeId, Profile, PublicKey, REPLICAS};
 
 use crate::Ledger;
-use crate::state::Node;
+use crate::state::{Node, PoolOf};
 
 /// An operator with nodes in several regions can lead a draw into a corner that another avoids.
 const DRAWS_FOR_THREE_REGIONS: usize = 16;
@@ -16,6 +16,8 @@ const CROWDED_SPAN_PERCENT: u64 = 20;
 const FEE_DOUBLINGS: u64 = 8;
 /// After a change of seal, nodes have this window and the next to make pads with the new one.
 const WINDOWS_TO_MAKE_PADS: u32 = 2;
+/// However short windows are, a new node has this long to offer its first pad.
+const LEAST_MS_TO_MAKE_PADS: u128 = 30_000;
 /// Random tries, before a draw looks at every choice.
 const QUICK_DRAWS: usize = 8;
 
@@ -145,11 +147,33 @@ impl Ledger {
         previous.and_then(pick).filter(have_pads).or(Some(latest))
     }
 
-    /// The nodes for a new sector, if three operators have room outside the repair reserve. Nodes
-    /// with a free pad come first, but never at the cost of a third region.
+    /// The nodes for a new sector, if three operators have room outside the repair reserve. A node
+    /// that lends no pads could take no upload, so it is drawn only if there is no place without it.
     fn pick_nodes(&self, dice: &mut Dice, seal: &seal::Params) -> Option<[NodeId; REPLICAS]> {
-        let segments = self.profile().sector_segments;
         let hosts = self.hosts(|node| self.is_below_fill_limit(node));
+        let mut usable = hosts.clone();
+        usable.retain(|host| !self.has_rules_11() || !self.lends_no_pads(host.id));
+        let picked = self.pick_among(&usable, dice, seal);
+        picked.or_else(|| {
+            (usable.len() < hosts.len()).then(|| self.pick_among(&hosts, dice, seal))?
+        })
+    }
+
+    /// Whether a node has taken back all its pads, or has had time to offer one and has not.
+    fn lends_no_pads(&self, id: NodeId) -> bool {
+        let least = LEAST_MS_TO_MAKE_PADS.div_ceil(self.profile().window().as_millis()) as u32;
+        let due = self.tables.nodes[id].joined.after(WINDOWS_TO_MAKE_PADS.max(least));
+        self.tables.pads.get(PoolOf(id)).map_or(due <= self.head.window, |it| it.pads.is_empty())
+    }
+
+    /// Nodes with a free pad come first, but never at the cost of a third region.
+    fn pick_among(
+        &self,
+        hosts: &[Host],
+        dice: &mut Dice,
+        seal: &seal::Params,
+    ) -> Option<[NodeId; REPLICAS]> {
+        let segments = self.profile().sector_segments;
         let with_pads: Vec<_> =
             hosts.iter().filter(|host| self.has_free_pad(host.id, seal)).cloned().collect();
         let mut picked = Vec::new();
@@ -159,7 +183,7 @@ impl Ledger {
             for _ in 0..REPLICAS {
                 let apart = Apart::best(hosts.iter(), segments, &picked)?;
                 let suits = |host: &Host| host.suits(segments, &picked, apart);
-                let choices = if with_pads.iter().any(suits) { &with_pads } else { &hosts };
+                let choices = if with_pads.iter().any(suits) { &with_pads } else { hosts };
                 let host = draw(dice, choices, suits)?;
                 picked.push(host.clone());
                 three_regions &= apart == Apart::InRegionToo;

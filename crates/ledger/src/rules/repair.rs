@@ -30,8 +30,8 @@ impl Ledger {
                 && (is_leaving || is_incomplete)
                 && self.is_in_term(sector);
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {
-                let urgency =
-                    if health == Health::Recovering { Urgency::Last } else { by_survivors };
+                let seems_back = matches!(health, Health::Recovering | Health::Returned);
+                let urgency = if seems_back { Urgency::Last } else { by_survivors };
                 self.tables.repair_queue.insert(Turn::new(urgency, seat.place), ());
             }
         }

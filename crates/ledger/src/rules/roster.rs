@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use protocol::calls::faults::Faults;
 use protocol::calls::report::Standing;
-use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
+use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
 use crate::state::{Health, Holding, Place, Seat, Turn};
@@ -76,7 +76,15 @@ impl Ledger {
             self.mark_faulty(place, cause);
             self.tables.holdings[place].record_strike();
         }
-        let health = if holding.health.is_lost() { holding.health } else { Health::Failing };
+        let health = match (holding.health, cause) {
+            (lost, _) if lost.is_lost() => lost,
+            (Health::Passing | Health::Absent | Health::Returned, Cause::Silent)
+                if self.has_rules_11() =>
+            {
+                Health::Absent
+            }
+            _ => Health::Failing,
+        };
         // In an outage millions fail again in each window, and for most that changes nothing.
         if health != holding.health || is_strike && self.may_need_queueing(place) {
             self.set_health(place, health);
@@ -101,8 +109,11 @@ impl Ledger {
         let missed_in_maintenance =
             holding.is_faulty_in(window) && self.tables.nodes[place.node].is_in_maintenance();
         let cleared = swept && !holding.has_strike_in(window) && !missed_in_maintenance;
-        let health =
-            if cleared || holding.is_passing() { Health::Passing } else { Health::Recovering };
+        let health = match holding.health {
+            _ if cleared || holding.is_passing() => Health::Passing,
+            Health::Absent | Health::Returned => Health::Returned,
+            _ => Health::Recovering,
+        };
         let to_hand_over = swept && self.tables.nodes[place.node].standing == Standing::Leaving;
         if health != holding.health || to_hand_over {
             self.set_health(place, health);
@@ -123,6 +134,23 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Lets a replica that was given up pass again, since no other node can take its seat. By then its
+    /// strikes keep it due until it does pass. A repair must be decoded anew, as it may never have been.
+    pub(super) fn deal_back(&mut self, replica: ReplicaId) {
+        let Some(Seat { place, .. }) = self.seat_of(replica) else { return };
+        let holding = self.tables.holdings[place];
+        if self.has_rules_11()
+            && holding.health == Health::GivenUp
+            && holding.strikes_before(self.head.window) >= self.profile().repair_after
+            && self.is_present(place.node)
+        {
+            if replica.is_repair() && self.inspection(Scope::Backlog, replica).is_none() {
+                self.inspect_later(replica, Credits::ZERO);
+            }
+            self.set_health(place, Health::Failing);
+        }
     }
 
     /// Whether each of these is the node's own, is named once, and is not lost already.
@@ -164,6 +192,15 @@ impl Ledger {
     pub(crate) fn passing_replicas(&self, sector: SectorId) -> usize {
         let seats = self.tables.sectors[sector].seats.iter();
         seats.filter(|seat| self.is_healthy(seat.replica(sector), seat.place)).count()
+    }
+
+    /// For `status`, a replica that only its node's silence failed passes again with its next opening.
+    /// Repair and deletion wait for the sweep of a later window, as [`Self::is_healthy`] does.
+    pub(crate) fn is_under_replicated(&self, sector: SectorId) -> bool {
+        self.tables.sectors[sector].seats.iter().any(|seat| {
+            !matches!(self.tables.holdings[seat.place].health, Health::Passing | Health::Returned)
+                || !self.missing_segments(seat.replica(sector)).is_empty()
+        })
     }
 
     /// The seat of a replica that has something saved.

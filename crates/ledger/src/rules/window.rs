@@ -88,7 +88,8 @@ impl Ledger {
         }
         for sector in self.sectors_ending_by(window) {
             self.end_term(sector);
-            if !self.awaits_a_seal(sector) && !self.tables.lanes.contains(sector) {
+            let awaits_verifiers = self.awaits_a_seal(sector) || self.awaits_a_decode(sector);
+            if !awaits_verifiers && !self.tables.lanes.contains(sector) {
                 self.free_sector(sector);
             }
         }

@@ -35,10 +35,15 @@ pub(crate) enum Health {
     Failing,
     /// It has passed an opening since it failed, but not yet the sweep of a later window.
     Recovering,
-    /// Its node gave it up, or did not deliver it for its decode. It never passes again, but its collateral can be redeemed.
+    /// Its node gave it up, or did not deliver it for its decode. Its collateral can be redeemed.
+    /// It passes again only if it is dealt back, for want of another place.
     GivenUp,
     /// It proved to be a fake. It never passes again.
     Forfeited,
+    /// Like `Failing`, but it has missed only by its node's silence since it was `Passing`.
+    Absent,
+    /// Like `Recovering`, after `Absent`.
+    Returned,
 }
 
 impl Health {

@@ -18,14 +18,14 @@ fn apply(ledger: &mut Ledger, transactions: &[Bytes]) {
     ledger.update_digest(&before);
 }
 
-fn vote(ledger: &mut Ledger, seats: &[u32]) {
+pub(crate) fn vote(ledger: &mut Ledger, seats: &[u32]) {
     let (ready, network) = (ledger.ready().unwrap(), ledger.genesis().key);
     let votes = seats.iter().map(|&seat| ready.signed(&network, &key("verifier", seat)));
     apply(ledger, &Vec::from_iter(votes));
 }
 
 #[test]
-fn votes_change_no_state_until_the_third_of_four_changes_the_rules() {
+pub(crate) fn votes_change_no_state_until_the_third_of_four_changes_the_rules() {
     let (mut ledger, mut unaware) = (founded(), founded());
     for seat in [0, 0, 2, 7] {
         vote(&mut ledger, &[seat]);

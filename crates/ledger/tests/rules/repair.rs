@@ -205,15 +205,3 @@ fn a_node_cannot_give_up_what_is_anothers() {
         Rejection::NotFound,
     );
 }
-
-#[test]
-#[should_panic(expected = "it stays with two replicas")]
-fn a_replica_that_was_given_up_is_dealt_back_if_no_other_operator_can_take_it() {
-    let mut world = World::new(3, 3);
-    let sector = world.save(2);
-    world.windows(1);
-    let holder = key("node", world.holders(sector)[0]);
-    world.must(&holder, Action::GiveUp(vec![ReplicaId { sector, number: 0 }]));
-    world.windows_with_repair(profile().repair_after + 3);
-    assert_eq!(world.status().under_replicated, 0, "it stays with two replicas");
-}
