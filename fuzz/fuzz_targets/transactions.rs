@@ -138,6 +138,8 @@ fn actions(
         (payer(), Action::Transfer { to, amount }),
         (payer(), Action::OpenSector { term_windows: count }),
         (payer(), Action::CloseSector(sector)),
+        (payer(), Action::AwaitPads(sector)),
+        (payer(), Action::OpenSectorAvoiding { term_windows: count, nodes: vec![node] }),
         (payer(), Action::Demand { sector, segment: first }),
         (payer(), Action::Renew { sector, ends: Window(count) }),
         (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),

@@ -53,6 +53,7 @@ mod operators;
 mod outages;
 mod own_copies;
 mod own_receipts;
+mod pad_shortages;
 mod proxy;
 mod quick_receipts;
 mod read_cache;

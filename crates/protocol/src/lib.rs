@@ -57,7 +57,8 @@ pub use statement::{Signed, Statement};
 pub use tail::{PadInfo, PadState, PlacedBatch, Stage, TailSegment};
 pub use threshold::NetworkKey;
 pub use transaction::{
-    Action, Consent, Effect, LEASE_TICKS, NodeOffer, SealCommit, Transaction, TransactionId,
+    Action, Consent, Effect, LEASE_TICKS, MAX_AVOIDED_NODES, NodeOffer, SealCommit, Transaction,
+    TransactionId,
 };
 pub use vote::{Finding, Miss, Scope, Vote};
 

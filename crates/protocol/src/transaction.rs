@@ -18,6 +18,9 @@ byte_string! {
 /// How long a lease lasts if it is not kept.
 pub const LEASE_TICKS: u32 = 6;
 
+/// The most nodes in an [`Action::OpenSectorAvoiding`].
+pub const MAX_AVOIDED_NODES: usize = 16;
+
 /// A request to the ledger. It applies at most once, and never after it expires.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
@@ -158,6 +161,13 @@ pub enum Action {
     /// Like [`Action::ListStored`], with the node's highest lock certificate. The batches that this
     /// covers are kept, whatever the other nodes list.
     ListLocked { batches: Vec<StoredBatch>, lock: Box<Certified<Locked>> },
+
+    /// A sector's owner finds that others' unused lanes have all of a node's pads. One of those is
+    /// closed, and a pad on each of the sector's nodes is kept for the owner's next lane.
+    AwaitPads(SectorId),
+    /// Like `OpenSector`, from a payer that cannot upload to these nodes. It may name up to
+    /// [`MAX_AVOIDED_NODES`]. They are left out only if they are few, and there is a place without them.
+    OpenSectorAvoiding { term_windows: u32, nodes: Vec<PublicKey> },
 }
 
 /// One segment in an [`Action::CommitSeals`].

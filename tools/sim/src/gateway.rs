@@ -178,6 +178,7 @@ impl Gateway {
                 let opening = self.submit(Action::OpenLane { lane, lease: None }, around.chain);
                 self.opening_lanes.push((lane, opening));
             }
+            Command::AwaitPads(sector) => _ = self.submit(Action::AwaitPads(sector), around.chain),
             Command::PayRent(lane) => {
                 _ = self.submit(Action::OpenLane { lane, lease: None }, around.chain)
             }

@@ -8,10 +8,12 @@ use client::{Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
 use protocol::calls::question::Question;
+use protocol::calls::release::RulesInForce;
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::FreePadsBySeal;
 use protocol::{
-    Action, Effect, LaneId, Peer, REPLICAS, Rejection, SectorId, SectorInfo, TrafficClass,
+    Action, Effect, FOUNDING_RULES, LaneId, Peer, PublicKey, REPLICAS, Rejection, SectorId,
+    SectorInfo, TrafficClass,
 };
 
 use crate::planner::Event;
@@ -34,9 +36,18 @@ pub(super) async fn warm(network: &Network, node: &Peer) {
     _ = network.client().warm(node, TrafficClass::Bulk, PROBE_TIMEOUT).await;
 }
 
-pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Claim) -> Event {
+pub(super) async fn open_sector(
+    network: &Network,
+    reader: &Reader,
+    claim: &Claim,
+    shunned: Vec<PublicKey>,
+) -> Event {
     let term_windows = network.genesis().profile.term_windows;
-    let sector = match network.submit(Action::OpenSector { term_windows }).await {
+    let action = match !shunned.is_empty() && has_rules_11(network).await {
+        true => Action::OpenSectorAvoiding { term_windows, nodes: shunned },
+        false => Action::OpenSector { term_windows },
+    };
+    let sector = match network.submit(action).await {
         Ok(Effect::Opening(sector)) => sector,
         Err(SubmitError::Rejected(Rejection::TooFewNodes)) => {
             return Event::NotOpened { too_few_nodes: true };
@@ -55,6 +66,17 @@ pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Clai
         (None, _) => {}
     }
     Event::NotOpened { too_few_nodes: false }
+}
+
+pub(super) async fn await_pads(network: &Network, sector: SectorId) {
+    if has_rules_11(network).await {
+        _ = network.submit(Action::AwaitPads(sector)).await;
+    }
+}
+
+/// Verifiers of release 0.2 leave a later transaction unanswered until it expires.
+async fn has_rules_11(network: &Network) -> bool {
+    network.ask(&RulesInForce, PROBE_TIMEOUT).await.is_ok_and(|rules| rules > FOUNDING_RULES)
 }
 
 /// A sector's nodes and seal, unless it is closed or the beacon found no place for it.

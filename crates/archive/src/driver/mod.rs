@@ -266,6 +266,9 @@ impl Driver {
                 tasks.spawn(async move { calls::close_sector(&driver.network, sector).await });
             }
             Command::OpenLane { lane, nodes } => _ = tasks.spawn(driver.run_lane(lane, *nodes)),
+            Command::AwaitPads(sector) => {
+                tasks.spawn(async move { calls::await_pads(&driver.network, sector).await });
+            }
             Command::PayRent(lane) => {
                 tasks.spawn(async move {
                     _ = calls::insist(&driver.network, driver.opening(lane)).await
@@ -333,7 +336,8 @@ impl Driver {
 
     async fn open_sector(self: Arc<Self>) {
         let (_, claim) = self.tenure.get().expect("it is set before sectors may be opened");
-        let outcome = calls::open_sector(&self.network, &self.reader, claim).await;
+        let shunned = lock(&self.state).planner.shunned();
+        let outcome = calls::open_sector(&self.network, &self.reader, claim, shunned).await;
         self.tell(outcome.clone());
         if let Event::Opened { sector, nodes, .. } = outcome
             && let Some(regions) = calls::regions(&self.network, &nodes).await

@@ -86,13 +86,16 @@ pub struct Destination {
 pub enum Command {
     /// Ask a node for its free pads, and answer with [`Event::Probed`].
     Probe(Peer),
-    /// Open a sector, and answer with [`Event::Opened`] or [`Event::NotOpened`].
+    /// Open a sector without the [shunned](super::Planner::shunned) nodes if that can be had, and
+    /// answer with [`Event::Opened`] or [`Event::NotOpened`].
     OpenSector,
     /// Close a sector, however long that takes.
     CloseSector(SectorId),
     /// Open a lane, and answer with [`Event::LaneOpened`]. If it opens, tell its nodes, and answer
     /// with [`Event::LaneClosed`] in the end.
     OpenLane { lane: LaneId, nodes: Box<[Peer; REPLICAS]> },
+    /// Ask for a place in the ledger's queue for pads. There is no answer.
+    AwaitPads(SectorId),
     /// Keep an unused lane open for longer.
     PayRent(LaneId),
     /// Stop sending bytes to a lane, and have it closed, however long that takes.

@@ -15,16 +15,18 @@ mod holdup;
 mod lanes;
 mod messages;
 mod nodes;
+mod pad_queue;
 mod queue;
 mod regions;
 mod sectors;
 mod shares;
+mod shunned;
 mod transfer;
 
 use std::time::Duration;
 
 use proof::PAGE_BYTES;
-use protocol::{Credits, LaneId, Peer, Profile, REPLICAS, SectorId, Tick};
+use protocol::{Credits, LaneId, Peer, Profile, PublicKey, REPLICAS, SectorId, Tick};
 
 use self::flights::{Batch, Context, Flights, History, Shape};
 pub use self::holdup::Holdup;
@@ -34,6 +36,7 @@ pub use self::messages::{
     UploadId,
 };
 use self::nodes::{Offence, Pads};
+use self::pad_queue::PadQueue;
 pub use self::queue::MAX_SLICES;
 use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
 use self::sectors::Sectors;
@@ -84,6 +87,7 @@ pub struct Planner {
     nodeless_since: Option<Tick>,
     /// Since when no sector has had the pads for a small file.
     padless_since: Option<Duration>,
+    pad_queue: PadQueue,
     next_poll: Duration,
 }
 
@@ -147,6 +151,7 @@ impl Planner {
             stalled_since: None,
             nodeless_since: None,
             padless_since: None,
+            pad_queue: PadQueue::default(),
             next_poll: Duration::ZERO,
         }
     }
@@ -190,9 +195,12 @@ impl Planner {
                 self.tick = Some(tick);
             }
             Event::CurrentSeal(seal) => cx.sectors.current_seal = seal,
-            Event::Probed { node, free_pads } => cx.sectors.nodes.probed(node, free_pads, now),
+            Event::Probed { node, free_pads } => cx.sectors.probed(node, free_pads, now),
             Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
-            Event::Opened { sector, nodes, seal } => cx.sectors.opened(sector, *nodes, seal),
+            Event::Opened { sector, nodes, seal } => {
+                nodes.iter().for_each(|node| cx.sectors.shunned.drawn(node, now));
+                cx.sectors.opened(sector, *nodes, seal);
+            }
             Event::Located { sector, regions } => {
                 cx.sectors.open.entry(sector).and_modify(|it| it.regions = regions);
             }
@@ -249,6 +257,13 @@ impl Planner {
         let waiting = unmet.len().max(room.min(waiting_bytes / self.segment_bytes));
         self.commands.extend(std::iter::from_fn(|| self.sectors.begin_lane(waiting, now)));
 
+        if !unmet.is_empty() {
+            self.pad_queue.note_waiting_upload(now);
+        }
+        self.ask_for_pads(now);
+        // Uploads that are turned away never wait here, and yet other nodes may have pads for them.
+        let is_stuck = self.pad_queue.is_wanted(now) || self.sectors.are_all_useless();
+        unmet.extend((self.has_no_pads(now) && is_stuck).then_some(Pads::Any));
         let wanted_pads = unmet.into_iter().find(|pads| self.sectors.lack(*pads, now));
         while self.sectors.begin_opening(wanted_pads, waiting_bytes, now) {
             self.commands.push(Command::OpenSector);
@@ -262,9 +277,21 @@ impl Planner {
     }
 
     /// Why a new upload would be refused, if that is known already.
-    pub fn refusal(&self, is_patient: bool, now: Duration) -> Option<SaveError> {
-        let has_no_pads = self.padless_since.is_some_and(|since| since + MAX_WAIT_FOR_PADS <= now);
-        self.obstacle(now).or((has_no_pads && !is_patient).then_some(SaveError::Busy))
+    pub fn refusal(&mut self, is_patient: bool, now: Duration) -> Option<SaveError> {
+        let is_busy = self.has_no_pads(now) && !is_patient;
+        if is_busy {
+            self.pad_queue.note_waiting_upload(now);
+        }
+        self.obstacle(now).or(is_busy.then_some(SaveError::Busy))
+    }
+
+    fn has_no_pads(&self, now: Duration) -> bool {
+        self.padless_since.is_some_and(|since| since + MAX_WAIT_FOR_PADS <= now)
+    }
+
+    /// The nodes that new sectors should leave out.
+    pub fn shunned(&self) -> Vec<PublicKey> {
+        self.sectors.shunned.nodes().map(|node| node.key).collect()
     }
 
     /// Whether an upload would succeed now.

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::{Credits, Peer, Profile, REPLICAS, SectorId};
+use protocol::{Credits, Peer, Profile, PublicKey, REPLICAS, SectorId};
 
 use super::backoff::Backoff;
 use super::lanes::Lane;
 use super::nodes::{Nodes, Pads};
 use super::regions::MAX_SECTORS_TO_SEARCH;
+use super::shunned::Shunned;
 use crate::SaveError;
 
 /// How many sectors to keep ready for a new segment, and one more for each that is busy.
@@ -30,6 +31,7 @@ const MAX_CUT_SHORT: u32 = 2;
 
 pub(super) struct Sectors {
     pub(super) nodes: Nodes,
+    pub(super) shunned: Shunned,
     pub(super) open: BTreeMap<SectorId, Sector>,
     pub(super) first_batches: Backoff,
     opening: usize,
@@ -66,6 +68,7 @@ impl Sectors {
     pub(super) fn new(profile: &Profile, shared_pages: u32) -> Self {
         Self {
             nodes: Nodes::new(profile.window()),
+            shunned: Shunned::new(profile),
             open: BTreeMap::new(),
             first_batches: Backoff::default(),
             opening: 0,
@@ -85,7 +88,26 @@ impl Sectors {
     }
 
     pub(super) fn begin_probes(&mut self, now: Duration) -> Vec<Peer> {
-        self.nodes.begin_probes(self.open.values().flat_map(|sector| &sector.nodes), now)
+        let in_use = self.open.values().flat_map(|sector| &sector.nodes);
+        self.nodes.begin_probes(self.shunned.nodes().chain(in_use), now)
+    }
+
+    pub(super) fn probed(
+        &mut self,
+        node: PublicKey,
+        free_pads: Option<Vec<(seal::Params, u32)>>,
+        now: Duration,
+    ) {
+        let has_pads = free_pads.as_ref().map(|all| all.iter().any(|(_, count)| *count > 0));
+        self.shunned.probed(node, has_pads, now);
+        self.nodes.probed(node, free_pads, now);
+    }
+
+    /// Whether every sector has a node that has long been of no use, and two that have not.
+    pub(super) fn are_all_useless(&self) -> bool {
+        let useless =
+            |it: &Sector| it.nodes.iter().filter(|it| self.shunned.is_useless(&it.key)).count();
+        self.open.values().all(|sector| useless(sector) == 1)
     }
 
     /// Why nothing can be saved until something changes outside the gateway.
@@ -135,8 +157,9 @@ impl Sectors {
         let is_crowded = self.open.len() - self.busy() >= self.most_idle();
         // Most nodes may really be down. Then nothing changes until sectors are drawn again, which
         // is worth their fees once a window.
-        let is_stuck =
-            is_crowded && self.open.values().all(|it| self.nodes.any_is_down(&it.nodes, now));
+        let is_stuck = is_crowded
+            && (self.are_all_useless()
+                || self.open.values().all(|it| self.nodes.any_is_down(&it.nodes, now)));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let has_waited = self.stuck_since.take_if(|since| *since + self.profile.window() <= now);
         let drops_down = has_waited.is_some()
@@ -151,7 +174,10 @@ impl Sectors {
             let is_outdated = is_idle
                 && sector.seal != self.current_seal
                 && self.nodes.have(&sector.nodes, &self.current_seal, Pads::Any);
-            is_dead || is_outdated || (is_idle && sector.cut_short >= MAX_CUT_SHORT)
+            let is_useless = has_waited.is_some()
+                && is_idle
+                && sector.nodes.iter().any(|node| self.shunned.is_useless(&node.key));
+            is_dead || is_useless || is_outdated || (is_idle && sector.cut_short >= MAX_CUT_SHORT)
         };
         self.open.extract_if(.., is_spent).map(|(id, _)| id).collect()
     }
@@ -238,7 +264,7 @@ mod tests {
         let mut sectors = Sectors::new(&profile, 1);
         sectors.balance = Some(Credits(1 << 60));
         sectors.allow_opening(now);
-        let peer = |number| Peer { key: protocol::PublicKey([number; 32]), address: String::new() };
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: String::new() };
         for id in 0..SPARE_SECTORS as u64 {
             sectors.opened(SectorId(id), [0, 1, 2].map(peer), profile.seal);
         }
@@ -251,7 +277,7 @@ mod tests {
     fn empty_sectors_on_dead_nodes_make_way_after_a_window_even_if_most_nodes_are_down() {
         let profile = Profile::rig();
         let mut sectors = Sectors::new(&profile, 1);
-        let peer = |number| Peer { key: protocol::PublicKey([number; 32]), address: String::new() };
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: String::new() };
         for id in 0..IDLE_SECTORS as u64 {
             sectors.opened(SectorId(id), [0, 1, 2].map(peer), profile.seal);
         }

@@ -207,7 +207,7 @@ impl Network {
             Command::OpenSector => self.after(3 * ordering, Step::Open),
             Command::CloseSector(sector) => self.after(ordering, Step::Close(sector)),
             Command::OpenLane { lane, .. } => self.after(ordering, Step::OpenLane(lane)),
-            Command::PayRent(_) => {}
+            Command::PayRent(_) | Command::AwaitPads(_) => {}
             Command::Freeze(id) => {
                 let sent = self.lane(id).map(|lane| lane.sent.clone()).unwrap_or_default();
                 sent.iter().for_each(|sent| self.links.cancel(sent.attempt));

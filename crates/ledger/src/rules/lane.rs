@@ -39,7 +39,7 @@ impl Ledger {
 
         let seal = self.head.seals[sector.seal as usize];
         let [first, second, third] = sector.seats.map(|seat: Seat| {
-            let free = self.pads_of(seat.node()).find(|(_, pad)| pad.is_free_for(&seal));
+            let free = self.pad_for(&sector, seat.node());
             let (pad, free) = free.ok_or(Rejection::PadUnavailable)?;
             Ok(LaneNode { peer: self.peer(seat.node()), pad, pad_root: free.root })
         });
@@ -67,6 +67,10 @@ impl Ledger {
             unused: Some(unused),
         };
         self.tables.lanes.insert(id.sector, lane);
+        if self.has_rules_11() {
+            self.tables.lanes_opened.insert(id.sector, self.head.tick);
+            self.tables.pad_waits.remove(owner);
+        }
         Ok(())
     }
 
@@ -225,6 +229,7 @@ impl Ledger {
 
     pub(super) fn close_lane(&mut self, sector: SectorId) {
         let Some(lane) = self.tables.lanes.remove(sector) else { return };
+        self.tables.lanes_opened.remove(sector);
         self.refund_lane(&lane);
         if lane.chain.batches == 0 {
             for (seat, node) in self.tables.sectors[sector].seats.into_iter().zip(&lane.terms.nodes)

@@ -18,6 +18,8 @@ const FEE_DOUBLINGS: u64 = 8;
 const WINDOWS_TO_MAKE_PADS: u32 = 2;
 /// However short windows are, a new node has this long to offer its first pad.
 const LEAST_MS_TO_MAKE_PADS: u128 = 30_000;
+/// A payer may have one in this many of the nodes left out of a draw, and so cannot choose its own.
+const AVOIDABLE_PARTS: usize = 3;
 /// Random tries, before a draw looks at every choice.
 const QUICK_DRAWS: usize = 8;
 
@@ -135,9 +137,14 @@ impl Ledger {
 
     /// The nodes for a new sector, and the index of its seal. Just after a change of seal, it gets
     /// the previous one if only that can be written to at once.
-    pub(super) fn pick_nodes_and_seal(&self, dice: &mut Dice) -> Option<([NodeId; REPLICAS], u32)> {
+    pub(super) fn pick_nodes_and_seal(
+        &self,
+        dice: &mut Dice,
+        avoided: &[NodeId],
+    ) -> Option<([NodeId; REPLICAS], u32)> {
         let seals = &self.head.seals;
-        let mut pick = |seal: usize| Some((self.pick_nodes(dice, &seals[seal])?, seal as u32));
+        let mut pick =
+            |seal: usize| Some((self.pick_nodes(dice, &seals[seal], avoided)?, seal as u32));
         let have_pads = |(nodes, seal): &([NodeId; REPLICAS], u32)| {
             nodes.iter().all(|&node| self.has_free_pad(node, &seals[*seal as usize]))
         };
@@ -149,10 +156,19 @@ impl Ledger {
 
     /// The nodes for a new sector, if three operators have room outside the repair reserve. A node
     /// that lends no pads could take no upload, so it is drawn only if there is no place without it.
-    fn pick_nodes(&self, dice: &mut Dice, seal: &seal::Params) -> Option<[NodeId; REPLICAS]> {
+    /// The same goes for those that are `avoided`.
+    fn pick_nodes(
+        &self,
+        dice: &mut Dice,
+        seal: &seal::Params,
+        avoided: &[NodeId],
+    ) -> Option<[NodeId; REPLICAS]> {
         let hosts = self.hosts(|node| self.is_below_fill_limit(node));
         let mut usable = hosts.clone();
         usable.retain(|host| !self.has_rules_11() || !self.lends_no_pads(host.id));
+        let named = avoided.iter().filter(|&&id| usable.iter().any(|host| host.id == id));
+        let heeded = Vec::from_iter(named.take(usable.len().div_ceil(AVOIDABLE_PARTS)));
+        usable.retain(|host| !heeded.contains(&&host.id));
         let picked = self.pick_among(&usable, dice, seal);
         picked.or_else(|| {
             (usable.len() < hosts.len()).then(|| self.pick_among(&hosts, dice, seal))?

@@ -57,6 +57,7 @@ impl Ledger {
         self.forget_old_outcomes();
         self.refuse_overdue_repairs();
         self.freeze_useless_lanes();
+        self.serve_pad_queue();
         self.review_stranded_lanes();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);

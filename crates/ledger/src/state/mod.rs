@@ -44,7 +44,7 @@ pub(crate) use lease::{Lease, UnheededByLease};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
-pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
+pub(crate) use pad::{Pad, PadPool, PadUsage, PadWait, PoolOf};
 pub(crate) use past::PastRestores;
 pub(crate) use repair::Repair;
 pub use round::Round;
@@ -281,6 +281,12 @@ tables! {
     68 lanes: SectorId => Lane,
     /// By verifier.
     69 journals: PublicKey => Journal,
+    /// When each of the lanes was opened, unless that was under rules 10.
+    70 lanes_opened: SectorId => Tick,
+    /// By payer.
+    71 pad_waits: PublicKey => PadWait,
+    /// The nodes that a sector's owner cannot upload to, until the sector is placed.
+    72 avoided: SectorId => Vec<NodeId>,
 }
 
 impl Ledger {

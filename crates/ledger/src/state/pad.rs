@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proof::DataRoot;
-use protocol::{NodeId, PadId, ReplicaId};
+use protocol::{NodeId, PadId, ReplicaId, SectorId, Tick};
 use serde::{Deserialize, Serialize};
 
 /// The key of a [`PadPool`]. Pools change often and are large, so each has a page to itself.
@@ -31,6 +31,16 @@ pub(crate) enum PadUsage {
     Unchecked,
     Free,
     Lent { replica: ReplicaId, segment: u32 },
+}
+
+/// A payer's place in the queue for the pads of a sector's nodes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PadWait {
+    pub(crate) sector: SectorId,
+    /// The height at which it joined.
+    pub(crate) since: u64,
+    /// When the place is lost, once all three pads have been there for it.
+    pub(crate) lapses: Option<Tick>,
 }
 
 impl Pad {
