@@ -360,6 +360,10 @@ fn assert_whole_collateral(world: &World, nodes: [u32; REPLICAS]) {
 fn a_node_that_never_failed_does_not_pay_for_what_others_lost_when_the_term_ends() {
     let (mut scene, faultless) = with_faultless_replicas_replaced_undecoded(12);
     scene.run(profile().redeem_windows - 1, &[]);
+    assert_whole_collateral(&scene.world, faultless);
+    // The sector is kept only for the decodes of the replicas that have their seats now.
+    scene.world.inspect(Scope::Backlog, Finding::Sound);
+    scene.run(1, &[]);
     assert_eq!(scene.world.status().sectors, 0);
     assert_whole_collateral(&scene.world, faultless);
 }
