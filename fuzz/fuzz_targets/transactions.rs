@@ -145,7 +145,13 @@ fn actions(
         (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),
         (payer(), Action::KeepLease(lease)),
         (payer(), Action::AwaitLease),
-        (payer(), Action::StopHeeding { lease, unheeded: Unheeded { since: protocol::Tick(large), seats: SeatBits(large) } }),
+        (
+            payer(),
+            Action::StopHeeding {
+                lease,
+                unheeded: Unheeded { since: protocol::Tick(large), seats: SeatBits(large) },
+            },
+        ),
         (payer(), Action::RenounceLeeway { lease, since: protocol::Tick(large) }),
         (
             operator.clone(),
