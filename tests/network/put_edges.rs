@@ -1,4 +1,4 @@
-//! Open bugs, which the README lists. Each test asks for what is promised, and is expected to fail.
+//! A lab's commands at awkward moments, and with awkward names.
 
 use std::cell::Cell;
 use std::fs;
