@@ -107,9 +107,11 @@ impl Put {
         let (s3, network) = (endpoint.connect()?, trust.key()?);
         let drawer =
             if self.dry_run { drawer.find_own(network) } else { drawer.open_own(network) }?;
-        first_answer(async || s3.account().await).await?;
+        let reached = first_answer(async || s3.account().await).await;
         drawer.check_gateway(&s3).await?;
         let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
+        // If the verifiers are down too, that is the cause to name.
+        reached?;
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
