@@ -9,6 +9,7 @@ use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
     SectorsOf, UnheededBefore,
 };
+use protocol::calls::release::RulesInForce;
 use protocol::calls::report::{CustodyOf, GetStatus, StatusOf};
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf};
 use protocol::calls::verifier::{
@@ -85,6 +86,7 @@ impl Verifiers {
             question::<BalanceOf>,
             question::<LeaseOf>,
             question::<UnheededBefore>,
+            question::<RulesInForce>,
             question::<Locate>,
             question::<SectorsOf>,
             question::<LossesOf>,
