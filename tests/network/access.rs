@@ -181,6 +181,18 @@ async fn a_log_that_cannot_be_written_stops_no_request_and_is_reported() {
 }
 
 #[tokio::test]
+async fn a_read_is_logged_although_it_is_refused_while_it_waits_for_the_catalogue() {
+    let rig = Setup { postgres: true, ..three_nodes() }.start().await;
+    rig.verifiers().iter().for_each(Process::pause);
+    rig.postgres().unwrap().kill();
+    crate::s3::assert_refused(rig.read("file").await, (503, "ServiceUnavailable"));
+    let mut grep = rig.command("grep");
+    grep.args(["--quiet", "--recursive", "--include=*.jsonl", r#"GetObject.*"status":503"#])
+        .arg(rig.path(""));
+    Ran::of(&mut grep).await.ok();
+}
+
+#[tokio::test]
 async fn a_read_only_gateway_cannot_know_that_a_bucket_is_still_open() {
     let rig = Setup::default().start().await;
     s3api_at(&rig, 0, &["create-bucket", "--acl=public-read"]).await.ok();

@@ -83,15 +83,18 @@ impl Api {
         let caller =
             Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
+        // A read is dropped where it stands if the lease is not confirmed, and must still be logged.
+        let own_log = scopeguard::guard((), |()| visit.attribute(&caller.tenant, attempt));
         // The owner's log must not show another tenant's key.
         let is_for_another = match &bucket {
             Ok(Some(own)) => self.is_for_another_tenant(own, attempt, visit).await,
             _ => Ok(false),
         };
         if let Ok(true) = is_for_another {
+            scopeguard::ScopeGuard::into_inner(own_log);
             return self.admit_anonymous(&Attempt { key_id: None, ..*attempt }, visit).await;
         }
-        visit.attribute(&caller.tenant, attempt);
+        drop(own_log);
         if caller.scope.has_expired() {
             return Err(s3_error!(
                 AccessDenied,
