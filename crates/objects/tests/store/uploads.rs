@@ -7,12 +7,13 @@ use std::time::Duration;
 use archive::planner::MAX_WAIT_FOR_PADS;
 use catalogue::{Catalogue, Site, fixtures};
 use metadata::charges::{Month, Period};
+use metadata::encryption::CustomerKey;
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind, now_ms};
 use objects::{Content, Failure, Part, Plan, Store, Write};
 use tenants::Authority;
 
-use crate::renewals::until;
+use crate::renewals::{claim_of, until};
 use crate::{contents, run, start, write};
 
 fn name() -> Name {
@@ -168,4 +169,23 @@ async fn an_upload_is_dated_before_an_edit_although_another_write_overtakes_it()
         assert!(file.metadata.modified_ms <= edited_ms, "it is dated after the edit");
     })
     .await;
+}
+
+/// An open bug, which the README lists. The entry is as release 0.2.0 saved it for rclone.
+#[tokio::test]
+#[should_panic(expected = "the MD5 is in the clear")]
+async fn the_md5_of_an_older_sse_c_file_is_hidden_after_a_restart() {
+    let ((standin, folder), md5) = (start(3).await, "nQVoRp0gbBrt8bcfEvR0vA==");
+    let data_dir = folder.path().join("gateway");
+    run(&standin, &data_dir, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let headers = vec![("x-amz-meta-md5chksum".into(), md5.into())];
+        let encryption = vec![CustomerKey([1; 32]).new_part()];
+        let file = File { headers, encryption, ..File::default() };
+        write(store, "file", Kind::File(file), Some(b"")).await;
+    })
+    .await;
+    let claim = run(&standin, &data_dir, async |store| claim_of(store, "file").await).await;
+    let headers = metadata::saved_headers(&claim.entry.label);
+    assert!(headers.iter().all(|(_, value)| value != md5), "the MD5 is in the clear");
 }
