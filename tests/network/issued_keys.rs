@@ -87,3 +87,15 @@ async fn a_key_begins_and_ends_at_every_gateway_at_once_in_sqlite() {
 async fn a_key_begins_and_ends_at_every_gateway_at_once_in_postgres() {
     a_key_begins_and_ends_at_every_gateway_at_once(true).await;
 }
+
+#[tokio::test]
+async fn a_lab_can_revoke_a_key_in_read_only_mode() {
+    let rig = crate::damage::three_nodes().start().await;
+    rig.save("file", &random_bytes(1)).await;
+    let key = issue(&rig, &["s3://lab", "--for=1d"]).await;
+    let guest = S3::new(&rig.s3_endpoint(0), key.clone()).unwrap();
+    rig.gateways()[0].reconfigure(|it: &mut gateway::Config| it.read_only = true).await;
+    wait_for("a read", async || guest.receipt("lab", "file").await.is_ok()).await;
+    rig.cli(["access-key", "revoke", key.key()]).await.ok();
+    assert_refused(guest.receipt("lab", "file").await, (403, "InvalidAccessKeyId"));
+}

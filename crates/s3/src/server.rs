@@ -41,6 +41,7 @@ use super::early::{Early, Hold};
 use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
 use super::quirks::Heedless;
+use super::request::parameter;
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
 use super::visit::Visit;
@@ -281,7 +282,11 @@ impl Server {
             return Ok(with_status(StatusCode::OK, &format!("{answer}\n")));
         }
         let asks_if_ready = request.uri().path() == READY_PATH;
-        let is_for_writing = asks_if_ready || !request.method().is_safe();
+        // A revocation needs no receipt, and a stolen key reads for as long as anyone can.
+        let revokes = request.method() == Method::DELETE
+            && request.uri().path() == "/"
+            && parameter(request.uri(), "access-keys").is_some();
+        let is_for_writing = asks_if_ready || !(request.method().is_safe() || revokes);
         // An early status is an answer too, so a call that may give one waits for the lease first.
         let may_answer_early =
             request.method() == Method::POST || request.headers().contains_key("x-amz-copy-source");
