@@ -8,7 +8,7 @@
 
 **The fix.** A file is dated by the start of its multipart upload, or just after the version that it replaces, since clients order versions by their dates. Statements went by that date too, and a month that is over must not change. So a file that is saved in a later month has that time among its headers, and is charged by it. We first recorded both times in a new variant of the entry. An independent tester, a model, pointed out that earlier commands would take such an SSE-C file for plaintext. 
 
-When every single put was dated by its start, the tester showed a mirror missing one for good. When none was, another showed `sync` missing an edit. So a put is dated by its start unless its key was read meanwhile.
+When every single put was dated by its start, the tester showed a mirror missing one for good. When none was, another showed `sync` missing an edit. So a put is dated by its start unless its key was read meanwhile. A tester then showed that a download which began earlier must count too. One of over 64 KiB does, until 30 s after its last byte has left.
 
 **The tests** are `a_write_rests_on_no_tags_lock_or_bucket_that_has_changed` and `an_upload_that_spans_two_months_is_dated_by_the_first_and_charged_to_the_second`.
 

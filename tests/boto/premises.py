@@ -104,3 +104,13 @@ class Premises(Lab):
         self.assertEqual({finish(put, b"late") for put in puts}, {200})
         is_early = [self.call("head_object", key)["LastModified"].timestamp() <= edited for key in keys]
         self.assertEqual(is_early, [False, False, True, True])
+
+    def test_nor_is_it_dated_before_the_end_of_a_download_that_began_earlier(self) -> None:
+        self.put("f", bytes(70_000))
+        download = self.call("get_object", "f")["Body"]
+        put = held_open("PUT", f"/{self.bucket}/f", 4)
+        began = time.time()
+        time.sleep(1.1)
+        download.read()
+        self.assertEqual(finish(put, b"late"), 200)
+        self.assertGreater(self.call("head_object", "f")["LastModified"].timestamp(), began)

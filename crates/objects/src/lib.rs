@@ -53,7 +53,7 @@ pub use self::retention::Retention;
 pub use self::serve::insist;
 use self::statements::StatementFile;
 pub use self::writes::{
-    Content, Contention, PendingWrite, Staged, Staging, Throttle, Write, Writes,
+    Content, Contention, Download, PendingWrite, Staged, Staging, Throttle, Write, Writes,
 };
 
 /// One run's view of the files under a gateway's key.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use client::{ReadCache, ReadOptions};
@@ -17,6 +18,7 @@ use protocol::{Claim, UnixTime, Window};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
+use tokio_util::sync::CancellationToken;
 
 use super::conditions::Conditions;
 use super::headers::{self, with_checksum};
@@ -24,6 +26,10 @@ use super::mend::Status;
 use super::request::{Sent, parameter, parse_version};
 use super::visit::Caller;
 use super::{Api, encryption, plain};
+
+const BRIEF_DOWNLOAD_BYTES: u64 = 64 << 10;
+/// A client may still be receiving a file this long after its last bytes have left the gateway.
+const TIME_IN_BUFFERS: Duration = Duration::from_secs(30);
 
 /// A version that is a file.
 pub(crate) struct Found {
@@ -132,7 +138,21 @@ impl Api {
         if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
             prefetcher.note_read(caller.bucket(&request.input.bucket)?.key(&request.input.key));
         }
-        let bytes = self.read(caller, &found, range, cache).await?;
+        let name = caller.bucket(&request.input.bucket)?.key(&request.input.key);
+        let download = (range.end - range.start > BRIEF_DOWNLOAD_BYTES).then(|| {
+            let (download, sent) =
+                (self.store.writes.note_download(name), CancellationToken::new());
+            let sending = sent.clone().drop_guard();
+            tokio::spawn(async move {
+                sent.cancelled().await;
+                tokio::time::sleep(TIME_IN_BUFFERS).await;
+                drop(download);
+            });
+            sending
+        });
+        let bytes = self.read(caller, &found, range, cache).await?.inspect(move |_| {
+            let _held_to_the_end = &download;
+        });
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
         Ok(response)
     }

@@ -16,6 +16,7 @@ pub(super) struct Arrivals(Arc<Mutex<HashMap<Name, Counts>>>);
 #[derive(Default)]
 struct Counts {
     puts: usize,
+    downloads: usize,
     reads: u64,
 }
 
@@ -27,7 +28,24 @@ pub(super) struct Arrival {
     reads_before: u64,
 }
 
+/// A read that counts for as long as this is held.
+pub struct Download(Arrivals, Name);
+
 impl Arrivals {
+    pub(super) fn begin_download(&self, name: Name) -> Download {
+        lock(&self.0).entry(name.clone()).or_default().downloads += 1;
+        Download(self.clone(), name)
+    }
+
+    fn end(&self, name: &Name, change: impl FnOnce(&mut Counts)) {
+        let mut all = lock(&self.0);
+        let counts = all.get_mut(name).expect("it has begun");
+        change(counts);
+        if counts.puts + counts.downloads == 0 {
+            all.remove(name);
+        }
+    }
+
     pub(super) fn begin(&self, name: &Name) -> Box<Arrival> {
         let mut all = lock(&self.0);
         let counts = all.entry(name.clone()).or_default();
@@ -43,16 +61,19 @@ impl Arrivals {
 
 impl Arrival {
     pub(super) fn start_unless_read(&self) -> Option<i64> {
-        (lock(&self.all.0)[&self.name].reads == self.reads_before).then_some(self.began_ms)
+        let Counts { reads, downloads, .. } = lock(&self.all.0)[&self.name];
+        (reads == self.reads_before && downloads == 0).then_some(self.began_ms)
     }
 }
 
 impl Drop for Arrival {
     fn drop(&mut self) {
-        let mut all = lock(&self.all.0);
-        match all.get_mut(&self.name) {
-            Some(Counts { puts: puts @ 2.., .. }) => *puts -= 1,
-            _ => _ = all.remove(&self.name),
-        }
+        self.all.end(&self.name, |it| it.puts -= 1);
+    }
+}
+
+impl Drop for Download {
+    fn drop(&mut self) {
+        self.0.end(&self.1, |it| (it.downloads, it.reads) = (it.downloads - 1, it.reads + 1));
     }
 }

@@ -30,6 +30,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::arrivals::Arrivals;
+pub use self::arrivals::Download;
 use self::backlog::{Backlogs, Queued};
 use self::company::Company;
 use self::early_parts::PartBacklog;
@@ -615,6 +616,11 @@ impl Writes {
     /// Call this before a key is read, so that no put that is arriving is dated before the read.
     pub fn note_read(&self, name: &Name) {
         self.arrivals.note_read(name);
+    }
+
+    /// The same for a read that takes a while.
+    pub fn note_download(&self, name: Name) -> Download {
+        self.arrivals.begin_download(name)
     }
 
     /// Notes that a tenant is using the gateway, so that others' floods leave it room.
