@@ -23,6 +23,6 @@ So the gateway takes the names in its certificate, and also learns each tenant's
 **What is left.** The first request through a host can be the very same in both styles, so a gateway that is told nothing must err one way or the other. Each way has a test that is expected to fail.
 
 - A bucket that the tenant never had, before an endpoint that it never used and that does not begin with `s3.`, is read as path-style: `a_misspelt_bucket_is_refused_before_an_endpoint_that_was_never_used`.
-- An endpoint that is named like a bucket gets 400: `nor_is_that_of_a_gateway_without_tls_or_host_names`.
+- An endpoint that is named like a bucket gets 400: `nor_is_that_of_a_gateway_without_tls_or_host_names`. If the lab has also used the name above it, only `host_names` ends that, since a refusal is better than a write to the wrong bucket: `nor_is_it_once_the_lab_has_used_the_name_above_it`.
 
 Asking DNS for a wildcard record could tell the two apart. We rejected it, since the gateway would look up names that its clients choose.

@@ -99,3 +99,8 @@ class Ambiguous(Hosts):
     def test_an_endpoint_that_is_named_like_a_bucket(self) -> None:
         self.s3.create_bucket(Bucket="data")
         self.assert_works("data.lab.test")
+
+    def test_such_an_endpoint_below_another(self) -> None:
+        at("data.lab.test", "path").create_bucket(Bucket="data")
+        self.assert_works("lab.test")
+        self.assert_works("data.lab.test")

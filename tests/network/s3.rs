@@ -117,6 +117,12 @@ async fn nor_is_that_of_a_gateway_without_tls_or_host_names() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "seems to name the bucket data")]
+async fn nor_is_it_once_the_lab_has_used_the_name_above_it() {
+    boto(&three_nodes().start().await, "hosts.Ambiguous.test_such_an_endpoint_below_another").await;
+}
+
+#[tokio::test]
 async fn a_presigned_url_allows_only_the_operation_that_was_signed() {
     boto(&Setup::default().start().await, "presigned").await;
 }
