@@ -4,7 +4,7 @@
 
 **The cause.** The gateway breaks the connection after such an error, so that clients notice. Version 2.36 trips over that exception in its own handler, and drops the failure.
 
-**The fix.** That client, known by its `User-Agent`, gets a body that ends properly, with an error that lacks its end tag. The others keep the break, since some look for no error in a 200.
+**The fix.** That client, known by its `User-Agent`, gets a body that ends properly, with a whole error. We first left off the end tag, and another tester showed that the CLI's CRT transfer client then takes it for a success. The others keep the break, since some look for no error in a 200.
 
 **The test** is `version_2_of_the_aws_cli_notices_a_copy_that_fails_late`.
 

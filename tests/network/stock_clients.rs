@@ -82,6 +82,7 @@ async fn version_2_of_the_aws_cli_notices_a_copy_that_fails_late() {
     aws.env("AWS_MAX_ATTEMPTS", "1").env("AWS_EC2_METADATA_DISABLED", "true");
     let copied = Ran::of(aws.args(["s3", "cp", "s3://lab/old", "s3://lab/new"])).await;
     assert!(!copied.succeeded && copied.stderr.contains("copy failed"), "{copied:?}");
+    assert!(copied.stderr.contains("(ServiceUnavailable)"), "it cannot parse that: {copied:?}");
 }
 
 #[tokio::test]

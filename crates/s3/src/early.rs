@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use futures::future::{BoxFuture, FutureExt, ready};
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use metadata::names::Serial;
@@ -137,15 +137,14 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, leave: Leave) -> HttpResp
 }
 
 fn spaces_until(pending: BoxFuture<'static, HttpResponse>, never_breaks: bool) -> s3s::Body {
-    let rest = stream::unfold(Some(pending), async |pending| {
+    let rest = stream::unfold(Some(pending), move |pending| async move {
         let mut pending = pending?;
         Some(match timeout(SPACE_PAUSE, &mut pending).await {
-            Ok(response) => (ending(&response), None),
+            Ok(response) => (ending(&response, never_breaks), None),
             Err(_) => (stream::iter([Ok(Bytes::from_static(b" "))]).boxed(), Some(pending)),
         })
     });
     let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest.flatten());
-    let body = body.filter(move |chunk| ready(chunk.is_ok() || !never_breaks));
     let body = SyncStream::new(body.boxed());
     StreamingBlob::wrap(body).into()
 }
@@ -161,16 +160,18 @@ fn unless_contradicted(response: HttpResponse, named: Option<Serial>) -> HttpRes
     error.to_http_response().expect("an error with no headers is a valid response")
 }
 
-fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
+fn ending(response: &HttpResponse, never_breaks: bool) -> BoxStream<'static, io::Result<Bytes>> {
     let xml = response.body().bytes().unwrap_or_default();
     let document = xml.strip_prefix(DECLARATION).unwrap_or(&xml);
-    let document = xml.slice_ref(document.strip_suffix(b"</Error>").unwrap_or(document));
+    // With no break to follow, an error that cannot be parsed would pass for a success.
+    let unended = document.strip_suffix(b"</Error>").filter(|_| !never_breaks);
+    let document = xml.slice_ref(unended.unwrap_or(document));
     let has_failed = !response.status().is_success();
     if has_failed {
         // Most clients report only the broken connection.
         tracing::warn!(error = %document.escape_ascii(), "a call failed after its early status");
     }
-    let failure = has_failed.then_some(async {
+    let failure = (has_failed && !never_breaks).then_some(async {
         sleep(FLUSH_PAUSE).await;
         Err(io::Error::other("the call failed after its status was sent"))
     });
