@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Stdio;
 
-use rig::{BUCKET, binary, random_bytes};
+use rig::{BUCKET, Ran, binary, random_bytes};
 use tokio::io::AsyncWriteExt;
 
 use crate::damage::three_nodes;
@@ -93,4 +94,14 @@ async fn a_put_of_standard_input_that_is_killed_leaves_no_copy() {
     put.stdin.as_mut().unwrap().write_all(&random_bytes(4 << 20)).await.unwrap();
     put.kill().await.unwrap();
     assert_eq!(fs::read_dir(rig.path("scratch")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn standard_input_comes_back_as_a_private_file() {
+    let rig = three_nodes().start().await;
+    let mut put = rig.command("sh");
+    put.args(["-c", r#"umask 022; echo dump | "$0" put - s3://lab/file"#]).arg(binary());
+    Ran::of(&mut put).await.ok();
+    rig.cli(["get", "s3://lab/file", "out"]).await.ok();
+    assert_eq!(rig.path("out").metadata().unwrap().mode() & 0o777, 0o600);
 }

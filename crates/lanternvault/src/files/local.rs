@@ -127,8 +127,9 @@ impl Selection {
     async fn copy_standard_input(&self) -> Result<Walked> {
         ensure!(!self.to.is_folder(), "standard input has no name, so give one after {}", self.to);
         let copied = daemon::blocking(|| {
-            // With no name, it goes with the process, however that ends.
-            let mut copy = tempfile::tempfile()?;
+            // With no name, it goes with the process, however that ends. Its mode is saved, and
+            // only a file that is made with a name gets a private one.
+            let mut copy = tempfile::NamedTempFile::new()?.into_file();
             let size_bytes = io::copy(&mut io::stdin().lock(), &mut copy)?;
             io::Result::Ok((copy, size_bytes))
         });
