@@ -115,6 +115,10 @@ async fn credit_that_a_lock_has_set_aside_keeps_no_other_file() {
     let before = [unpaid, funded].map(ends);
     standin.change(|world| world.window = Window(standin.genesis.profile.term_windows - 9));
     renewals::block_charges(&home);
+    // The job runs once. If another bought a grace period first, it would rightly leave the files
+    // for a later window.
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    site.run_sql("UPDATE dues SET lapsed = 1 WHERE bucket > 0").unwrap();
     let after_grace = |ends: Window| ends.after(standin.genesis.profile.term_windows / 4);
     run(&standin, &home, async |store| {
         let name = fixtures::bucket().key("funded");
