@@ -20,6 +20,13 @@ Another tester, also a model, showed that this cost too much. Three of eight nod
 Each verifier now keeps, in `secrets_dir/away.json`, the nodes that its ledger has found silent for a window. Two thirds of the others are enough, if they are a quarter of all. We rejected reading this from the checkpoint, which may be lost or old.
 The test is `verifiers_that_restart_wait_for_no_node_that_was_away_already`. The cost is that a node which was away at the snapshot, and witnessed later blocks, is not waited for.
 
+## Nodes with empty disks
+
+A tester, again a model, rolled back three of eight nodes with the verifiers, and started three more with empty disks. Those made up the two thirds, and the verifiers forked.
+
+A node that replies with no mark is now left out of the count, unless the verifier has never served and so has given none out. We rejected counting it as silent, since the way back from a fork deletes every mark.
+The test is `nodes_with_empty_disks_do_not_vouch_for_verifiers_that_were_rolled_back`. The cost is that the dead nodes weigh more after many disks were lost.
+
 ## What remains
 
 Take any set of nodes that is out of reach when the verifiers start.

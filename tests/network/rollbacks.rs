@@ -219,13 +219,32 @@ async fn do_they_resume(rig: &Rig) -> bool {
 #[should_panic(expected = "they answer from the past")]
 async fn verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last() {
     let rig = three_nodes().start().await;
-    let (nodes, _) = (rig.nodes(), roll_back(&rig).await);
-    join_all(nodes.iter().map(Process::kill)).await;
+    let (nodes, mut older) = (rig.nodes(), Vec::new());
     for node in &nodes[1..] {
-        fs::remove_file(node.data_dir.join("log-mark.json")).unwrap();
+        wait_for("marks", async || marks_of(&rig, node).len() == rig.verifiers().len()).await;
+        older.push(fs::read(node.data_dir.join("log-mark.json")).unwrap());
+    }
+    roll_back(&rig).await;
+    join_all(nodes.iter().map(Process::kill)).await;
+    for (node, marks) in nodes[1..].iter().zip(older) {
+        fs::write(node.data_dir.join("log-mark.json"), marks).unwrap();
         node.restart().await;
     }
     assert!(!do_they_resume(&rig).await, "they answer from the past");
+}
+
+#[tokio::test]
+async fn nodes_with_empty_disks_do_not_vouch_for_verifiers_that_were_rolled_back() {
+    let rig = three_nodes().start().await;
+    let (nodes, _) = (rig.nodes(), roll_back(&rig).await);
+    join_all(nodes.iter().map(Process::kill)).await;
+    for node in &nodes[1..] {
+        node.empty_data_dir();
+        node.restart().await;
+    }
+    assert!(!do_they_resume(&rig).await, "they answer from the past");
+    nodes[0].restart().await;
+    wait_until_the_loss_is_reported(&rig).await;
 }
 
 /// What the operator of a stopped verifier does about nodes that are gone for good.

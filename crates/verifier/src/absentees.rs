@@ -1,4 +1,4 @@
-//! The nodes that were away when this verifier last ran, so that its next start need not wait for them.
+//! The nodes that are no witnesses at a start: those that were away already, and those with empty disks.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -13,7 +13,10 @@ const FILE: &str = "away.json";
 
 pub(crate) struct Absentees {
     file: PathBuf,
-    away: Mutex<BTreeSet<PublicKey>>,
+    /// `None` until this verifier has served, and so has given the nodes marks to hold.
+    away: Mutex<Option<BTreeSet<PublicKey>>>,
+    /// The nodes that have replied with no mark since we started.
+    blank: Mutex<HashSet<PublicKey>>,
 }
 
 impl Absentees {
@@ -21,11 +24,11 @@ impl Absentees {
     pub(crate) fn open(secrets_dir: &Path) -> Self {
         let file = secrets_dir.join(FILE);
         let away = serde_json::from_slice(&std::fs::read(&file).unwrap_or_default());
-        Self { file, away: Mutex::new(away.unwrap_or_default()) }
+        Self { file, away: Mutex::new(away.ok()), blank: Mutex::default() }
     }
 
     pub(crate) async fn follow(&self, ledger: &Ledger) -> io::Result<()> {
-        let away = BTreeSet::from_iter(ledger.away_nodes());
+        let away = Some(BTreeSet::from_iter(ledger.away_nodes()));
         if away != *lock(&self.away) {
             let (file, json) = (self.file.clone(), serde_json::to_vec(&away)?);
             blocking(move || daemon::write_atomically(&file, &json)).await?;
@@ -34,13 +37,29 @@ impl Absentees {
         Ok(())
     }
 
+    pub(crate) fn note_blank(&self, node: PublicKey) {
+        if lock(&self.away).is_some() {
+            lock(&self.blank).insert(node);
+        }
+    }
+
     /// Whether the nodes that we have `heard` are two thirds of all, or else two thirds of those that
-    /// were not away and a quarter of all.
-    pub(crate) fn are_enough(&self, nodes: &[Peer], heard: &HashSet<PublicKey>) -> bool {
-        let away = lock(&self.away);
-        let awaited = || nodes.iter().filter(|node| !away.contains(&node.key));
-        let replied = awaited().filter(|node| heard.contains(&node.key)).count();
-        3 * heard.len() >= 2 * nodes.len()
-            || (3 * replied >= 2 * awaited().count() && 4 * heard.len() >= nodes.len())
+    /// were not away and a quarter of all. A blank node cannot say that we were not rolled back, so it
+    /// is in neither count, unless another has shown that we were.
+    pub(crate) fn are_enough(
+        &self,
+        nodes: &[Peer],
+        heard: &HashSet<PublicKey>,
+        is_behind: bool,
+    ) -> bool {
+        let (away, blank) = (lock(&self.away), lock(&self.blank));
+        let most_have_replied = |is_awaited: &dyn Fn(&PublicKey) -> bool| {
+            let keys = nodes.iter().map(|node| &node.key);
+            let awaited = keys.filter(|key| is_awaited(key) && (is_behind || !blank.contains(key)));
+            3 * awaited.clone().filter(|key| heard.contains(key)).count() >= 2 * awaited.count()
+        };
+        let was_present = |key: &PublicKey| away.as_ref().is_none_or(|away| !away.contains(key));
+        most_have_replied(&|_| true)
+            || (most_have_replied(&was_present) && 4 * heard.len() >= nodes.len())
     }
 }

@@ -221,7 +221,8 @@ async fn consult_nodes(shared: &Shared) {
         let mut warned = Instant::now();
         loop {
             ask_nodes(shared, nodes, &mut heard).await;
-            if shared.absentees.are_enough(nodes, &heard) {
+            let is_behind = shared.witnesses.height() > shared.watermark.height();
+            if shared.absentees.are_enough(nodes, &heard, is_behind) {
                 return;
             }
             if warned.elapsed() > WARNING_INTERVAL {
@@ -256,8 +257,9 @@ pub(crate) async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashS
     while let Some((witness, reply)) = replies.next().await {
         match reply {
             Ok(Some(mark)) => _ = hear(shared, witness, mark).await,
+            Ok(None) => shared.absentees.note_blank(witness),
             // A node that has yet to be upgraded holds no mark.
-            Ok(None) | Err(net::Error::Refused(net::Refusal::UnknownCall)) => {}
+            Err(net::Error::Refused(net::Refusal::UnknownCall)) => {}
             Err(_) => continue,
         }
         heard.insert(witness);
