@@ -61,3 +61,5 @@ This review changed none. It only adapted two tests to new signatures.
 - Strangers share one ration at a verifier, may hold 2 GiB on each lane of a node, and with many addresses can evict a gateway's connections. Appends to sectors that do not exist yet tie up a node's questions to verifiers. These slow uploads and reads, and proofs have a lane of their own.
 - A gateway's memory is rationed by tenant, at a few GB each, and not in all. While it collects demanded segments, each lying verifier can make it hold 1.3 GiB.
 - The older kind of presigned URL has no longest life, and `s3s` does not compare its signature in constant time.
+
+One later trial opened 420 TLS connections a second to a devnet's four verifiers, from one address, for 30 s. No upload was refused, and no node failed. That is far short of the flood above, which is still unmeasured.
