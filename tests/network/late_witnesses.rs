@@ -1,5 +1,6 @@
 //! Verifiers that are all put back by a moment, while the few witnesses of that moment are away.
 
+use std::collections::HashMap;
 use std::fs;
 
 use cheat::Payer;
@@ -11,7 +12,7 @@ use rig::{PATIENCE, Process, Ran, Rig, Setup, small_profile, wait_for, wait_for_
 
 use crate::cheating_lanes::kept;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, placed};
-use crate::rollbacks::swap;
+use crate::rollbacks::{marks_of, swap};
 use crate::verifiers::wait_until_it_answers;
 
 /// A lane with a receipt that the verifiers have forgotten, and whose nodes are all away.
@@ -20,6 +21,11 @@ async fn forgotten_receipt() -> (Rig, Payer, LaneTerms, MaskBatch) {
     let rig = Setup { profile, nodes: 10, ..Setup::default() }.start().await;
     rig.gateways()[0].stop().await;
     let (payer, verifiers) = (Payer::new(&rig).await, rig.verifiers());
+    let mut older_marks = HashMap::new();
+    for node in rig.nodes() {
+        wait_for("marks", async || marks_of(&rig, &node).len() == verifiers.len()).await;
+        older_marks.insert(node.id, fs::read(node.data_dir.join("log-mark.json")).unwrap());
+    }
     let (terms, batch) = wait_for_some("a receipt just after the snapshots", async || {
         let terms = payer.open_lane(&payer.open().await?, 0).await.ok()?;
         join_all(verifiers.iter().map(Process::freeze)).await;
@@ -49,7 +55,9 @@ async fn forgotten_receipt() -> (Rig, Payer, LaneTerms, MaskBatch) {
     // The other nodes get a mark only now and then, so they need have none of that moment.
     let mut others = rig.nodes();
     others.retain(|node| terms.seat_of(&node.id).is_none());
-    others.iter().for_each(|node| _ = fs::remove_file(node.data_dir.join("log-mark.json")));
+    for node in &others {
+        fs::write(node.data_dir.join("log-mark.json"), &older_marks[&node.id]).unwrap();
+    }
     join_all(verifiers.iter().chain(&others).map(Process::restart)).await;
     join_all(verifiers.iter().map(|it| wait_until_it_answers(&rig, it))).await;
 
