@@ -346,12 +346,15 @@ def fork(net: Net, rebuild: bool = True) -> None:
                     net.note(f"these verifiers have stopped: {[it.name for it in net.verifiers if not it.alive()]}")
                 undo_fork(net, latest, rebuild)
             until_all_answer(net, "with the latest folders")
+        if not rebuild and until(net.is_ready, 120, 1) == math.inf:
+            net.note("the catalogue of the fork gives only errors, so it is emptied as the guide says")
+            net.reset_catalogue()
         until_saved(net, "with the latest folders")
     net.settle()
 
 
 def unwiped(net: Net) -> None:
-    """As `fork`, but the operators start the verifiers without the nodes, and keep the catalogue on the way back."""
+    """As `fork`, but the operators start the verifiers without the nodes, and keep the catalogue on the way back. It may give errors, but no wrong answer."""
     fork(net, rebuild=False)
 
 
