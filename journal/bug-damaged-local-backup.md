@@ -10,3 +10,5 @@ We rejected writing a new file every time, since SQLite's transaction already ke
 **The tests** are `a_bad_block_in_the_local_backup_does_not_keep_a_verifier_from_starting` and `a_local_backup_that_has_rotted_is_replaced_before_it_is_needed`.
 
 **The cost.** Each local backup is read once more after it is written, and the later checks take up to 1% of one thread's time. A checkpoint waits while one runs.
+
+**After a handover.** A tester, a model, then saw in the code that a damaged backup was not written again if only a handover had called for it. Now it is, which `the_local_backup_of_a_handover_is_written_again_if_it_is_damaged` shows.

@@ -135,6 +135,30 @@ async fn a_local_backup_that_has_rotted_is_replaced_before_it_is_needed() {
 }
 
 #[tokio::test]
+async fn the_local_backup_of_a_handover_is_written_again_if_it_is_damaged() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    let (verifier, folder) = (&verifiers[1], verifiers[1].dir.join("secrets/backup"));
+    hurry_checkpoints(&rig, |_| ()).await;
+    rig.replace_verifier(&verifiers[0]).await;
+    let stop_after_two_checkpoints = async || {
+        for _ in 0..2 {
+            let height = verifier.metric("verifier_height").await;
+            let is_past = async || verifier.metric("verifier_checkpoint_height").await > height;
+            wait_for("a checkpoint", is_past).await;
+        }
+        verifier.stop().await;
+        let height = verifier::state::Store::open(&folder).unwrap().height();
+        assert!(height.is_some(), "there is no local backup");
+    };
+    stop_after_two_checkpoints().await;
+    fs::write(folder.join("checkpoint.sqlite"), random_bytes(8192)).unwrap();
+    verifier.restart().await;
+    wait_until_it_answers(&rig, verifier).await;
+    stop_after_two_checkpoints().await;
+}
+
+#[tokio::test]
 async fn a_bad_block_in_the_local_backup_does_not_keep_a_verifier_from_starting() {
     let rig = three_nodes().start().await;
     let (verifier, other) = (&rig.verifiers()[0], &rig.verifiers()[1]);

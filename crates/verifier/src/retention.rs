@@ -223,10 +223,11 @@ impl Retention {
         Ok(())
     }
 
-    /// Whether blocks after the local backup may be missing, or are to be deleted.
+    /// Whether blocks after the local backup may be missing or are to be deleted, or the backup that a
+    /// handover called for is gone.
     fn lacks_local_backup(&self) -> bool {
         let start = self.log_start().unwrap_or(1).max(self.last_backup_height());
-        self.local_height < start
+        self.local_height < start || (self.epoch > 0 && self.local_height == 0)
     }
 
     fn log_start(&self) -> Result<u64, FileError> {
