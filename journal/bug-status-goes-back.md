@@ -22,6 +22,6 @@
 `balance` could still be a block behind, since its answer does not say which block it is from. Every command now first asks the verifiers for their heights, and takes the highest that f+1 have reached as its floor. It then puts its questions only to verifiers that have reached the floor.
 We rejected a height in every answer, which would change every call, and a verifier of release 0.2 would then answer none. Questions that need 2f+1 equal answers have no floor, so that two halves can still certify together.
 
-The test is `balance_shows_the_later_half_of_verifiers_that_are_split`, which runs the command against mock verifiers. A command takes one more round trip, and up to 2 s more if a verifier hangs.
+The test is `balance_shows_the_later_half_of_verifiers_that_are_split`, which runs the command against mock verifiers. A command takes one more round trip, and up to 0.75 s more if a verifier hangs. At first that was 2 s, which a reviewing model saw to be the whole timeout of some questions.
 
 **What remains.** A caller that reaches only the half that is behind cannot tell that from a halted ledger. Nodes and gateways have no floor, and the dashboard finds its own only once.

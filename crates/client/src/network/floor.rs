@@ -6,6 +6,7 @@
 
 use std::collections::HashSet;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use daemon::lock;
 use futures::StreamExt;
@@ -14,8 +15,12 @@ use net::Refusal;
 use protocol::calls::verifier::ReadHeight;
 use protocol::{Peer, PublicKey, Verifier};
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use super::{Network, QUORUM_TIMEOUT};
+
+/// Once 2f+1 have replied, one that hangs must not use up a question's whole timeout.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct Floor {
@@ -57,9 +62,10 @@ impl Network {
         let mut replies: FuturesUnordered<_> =
             committee.verifiers.clone().into_iter().map(ask).collect();
         let (mut heard, mut height) = (Vec::new(), 0);
-        while heard.get(committee.quorum() - 1).is_none_or(|&(theirs, _)| theirs > height)
-            && let Some(reply) = replies.next().await
-        {
+        while heard.get(committee.quorum() - 1).is_none_or(|&(theirs, _)| theirs > height) {
+            let patience =
+                if heard.len() < committee.quorum() { QUORUM_TIMEOUT } else { STRAGGLER_PATIENCE };
+            let Ok(Some(reply)) = timeout(patience, replies.next()).await else { break };
             heard.extend(reply);
             heard.sort_unstable();
             height = heard.iter().nth_back(committee.one_honest() - 1).map_or(0, |it| it.0);
