@@ -20,3 +20,8 @@ The test is `a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_t
 
 **What remains.** Peers cannot tell if they run release 0.2, or have deleted that block, or have passed a handover that began a new chain. Their checkpoint is then believed, since a verifier that was long away has no other way back. So all verifiers must still be stopped first, as the guide says.
 It is also believed if an earlier build has already made it the local backup. Such a verifier needs its `data_dir` emptied, `secrets_dir/backup` removed, and its last backup restored if it has one.
+
+## A catalogue that ran on the fork
+
+The guide says to empty it, and `promises unwiped` keeps it. In its first run the gateway then refused everything, and logged without end that too few verifiers had answered. That message misleads, and is not fixed.
+That run demanded that uploads resume, and failed. The scenario now judges two minutes of answers, and then follows the guide. A second model checked the change.

@@ -36,5 +36,5 @@ Take any set of nodes that is out of reach when the verifiers start.
 | 1 | Everything stopped at time T, and those nodes stayed dead | The verifiers resume |
 | 2 | Everything ran on after T. All but those nodes were then put back to T | The verifiers answer nothing |
 
-Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes, and wait otherwise.
+Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes that count, and wait otherwise. If many were away at the snapshot, a fork so takes as few as a quarter of all.
 `verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last` and `verifiers_resume_although_most_nodes_died_with_them` show the two sides, and are expected to fail.
