@@ -25,3 +25,6 @@ It is also believed if an earlier build has already made it the local backup. Su
 
 The guide says to empty it, and `promises unwiped` keeps it. In its first run the gateway then refused everything, and logged without end that too few verifiers had answered. That message misleads, and is not fixed.
 That run demanded that uploads resume, and failed. The scenario now judges two minutes of answers, and then follows the guide. A second model checked the change.
+
+**The second run failed too, and this bug is open.** That time the gateway served from the fork's catalogue, and listed 66 keys. Once it had been emptied it listed 112. So such a catalogue can give wrong answers, and the guide's step is the only guard.
+The checkers also object to answers from the fork itself, which the scenario forces, and we have not told the two kinds apart.
