@@ -17,8 +17,8 @@ We rejected a timeout, which only postpones the fork, and waiting for every node
 
 Another tester, also a model, showed that this cost too much. Three of eight nodes had died and been repaired, and a restart of three verifiers then kept the network down.
 
-Each verifier now keeps, in `secrets_dir/away.json`, the nodes that its ledger has found silent for a window. Two thirds of the others are enough, if they are a quarter of all. We rejected reading this from the checkpoint, which may be lost or old.
-The test is `verifiers_that_restart_wait_for_no_node_that_was_away_already`. The cost is that a node which was away at the snapshot, and witnessed later blocks, is not waited for.
+**This is open.** We had each verifier note the nodes that had been silent for a window, and leave them out of the count. A third tester then took the snapshots while five of eight nodes were down, and the verifiers forked, since the note was rolled back too.
+A fork is worse than a halt that operators can end, so we undid that. `verifiers_that_restart_wait_for_no_node_that_was_away_already` is expected to fail.
 
 ## Nodes with empty disks
 
@@ -36,5 +36,5 @@ Take any set of nodes that is out of reach when the verifiers start.
 | 1 | Everything stopped at time T, and those nodes stayed dead | The verifiers resume |
 | 2 | Everything ran on after T. All but those nodes were then put back to T | The verifiers answer nothing |
 
-Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes that count, and wait otherwise. If many were away at the snapshot, a fork so takes as few as a quarter of all.
+Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes that count, and wait otherwise.
 `verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last` and `verifiers_resume_although_most_nodes_died_with_them` show the two sides, and are expected to fail.

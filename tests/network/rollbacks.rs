@@ -179,6 +179,7 @@ async fn verifiers_start_without_the_nodes_that_their_operators_say_are_gone() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "they wait for dead nodes")]
 async fn verifiers_that_restart_wait_for_no_node_that_was_away_already() {
     let rig = three_nodes().start().await;
     let (verifiers, nodes) = (rig.verifiers(), rig.nodes());

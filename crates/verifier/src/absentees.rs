@@ -1,65 +1,55 @@
-//! The nodes that are no witnesses at a start: those that were away already, and those with empty disks.
+//! Which nodes count as witnesses when a verifier starts. One with an empty disk does not.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use daemon::{blocking, lock};
-use ledger::Ledger;
 use protocol::{Peer, PublicKey};
 
-const FILE: &str = "away.json";
+const FILE: &str = "has-served";
 
 pub(crate) struct Absentees {
     file: PathBuf,
-    /// `None` until this verifier has served, and so has given the nodes marks to hold.
-    away: Mutex<Option<BTreeSet<PublicKey>>>,
+    /// Whether this verifier has ever given the nodes marks to hold.
+    has_served: AtomicBool,
     /// The nodes that have replied with no mark since we started.
     blank: Mutex<HashSet<PublicKey>>,
 }
 
 impl Absentees {
-    /// Without a file that can be read, every node is waited for.
     pub(crate) fn open(secrets_dir: &Path) -> Self {
         let file = secrets_dir.join(FILE);
-        let away = serde_json::from_slice(&std::fs::read(&file).unwrap_or_default());
-        Self { file, away: Mutex::new(away.ok()), blank: Mutex::default() }
+        Self { has_served: file.exists().into(), file, blank: Mutex::default() }
     }
 
-    pub(crate) async fn follow(&self, ledger: &Ledger) -> io::Result<()> {
-        let away = Some(BTreeSet::from_iter(ledger.away_nodes()));
-        if away != *lock(&self.away) {
-            let (file, json) = (self.file.clone(), serde_json::to_vec(&away)?);
-            blocking(move || daemon::write_atomically(&file, &json)).await?;
-            *lock(&self.away) = away;
+    pub(crate) async fn note_serving(&self) -> io::Result<()> {
+        if !self.has_served.load(Ordering::Relaxed) {
+            let file = self.file.clone();
+            blocking(move || daemon::write_atomically(&file, b"")).await?;
+            self.has_served.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
 
     pub(crate) fn note_blank(&self, node: PublicKey) {
-        if lock(&self.away).is_some() {
+        if self.has_served.load(Ordering::Relaxed) {
             lock(&self.blank).insert(node);
         }
     }
 
-    /// Whether the nodes that we have `heard` are two thirds of all, or else two thirds of those that
-    /// were not away and a quarter of all. A blank node cannot say that we were not rolled back, so it
-    /// is in neither count, unless another has shown that we were.
+    /// Whether the nodes that we have `heard` are two thirds of all. A blank node cannot say that we
+    /// were not rolled back, so it is left out, unless another has shown that we were.
     pub(crate) fn are_enough(
         &self,
         nodes: &[Peer],
         heard: &HashSet<PublicKey>,
         is_behind: bool,
     ) -> bool {
-        let (away, blank) = (lock(&self.away), lock(&self.blank));
-        let most_have_replied = |is_awaited: &dyn Fn(&PublicKey) -> bool| {
-            let keys = nodes.iter().map(|node| &node.key);
-            let awaited = keys.filter(|key| is_awaited(key) && (is_behind || !blank.contains(key)));
-            3 * awaited.clone().filter(|key| heard.contains(key)).count() >= 2 * awaited.count()
-        };
-        let was_present = |key: &PublicKey| away.as_ref().is_none_or(|away| !away.contains(key));
-        most_have_replied(&|_| true)
-            || (most_have_replied(&was_present) && 4 * heard.len() >= nodes.len())
+        let blank = lock(&self.blank);
+        let awaited = nodes.iter().filter(|node| is_behind || !blank.contains(&node.key));
+        3 * awaited.clone().filter(|node| heard.contains(&node.key)).count() >= 2 * awaited.count()
     }
 }

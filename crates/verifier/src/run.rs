@@ -155,10 +155,10 @@ async fn remember_nodes(shared: Arc<Shared>) {
         {
             tracing::warn!(%error, "cannot keep the node directory");
         }
-        if let Some(head) = shared.seated_head()
-            && let Err(error) = shared.absentees.follow(&head.ledger).await
+        if shared.seated_head().is_some()
+            && let Err(error) = shared.absentees.note_serving().await
         {
-            tracing::warn!(%error, "cannot note which nodes are away");
+            tracing::warn!(%error, "cannot note that this verifier has served");
         }
         tokio::time::sleep(shared.network.genesis().profile.slot()).await;
     }

@@ -206,10 +206,4 @@ impl Ledger {
     pub fn is_present(&self, node: NodeId) -> bool {
         self.tables.nodes[node].is_present()
     }
-
-    /// The nodes that have not left, and have been silent for a whole window.
-    pub fn away_nodes(&self) -> impl Iterator<Item = protocol::PublicKey> {
-        let members = self.tables.nodes.iter().filter(|(_, node)| !node.has_left());
-        members.filter(|(_, node)| node.is_away(self.profile())).map(|(id, _)| self.peer(id).key)
-    }
 }
