@@ -9,6 +9,8 @@
 **The fix.** Under rules 11 a sector is kept after its term until its repairs have been decoded, as it already was for the check of a seal. That ends if the repair falls due, or after `redeem_windows`.
 Paying without the decode was rejected, since it would reward a fake repair of a sector that is about to end.
 
+At first such a sector was still listed to its owner. We saw by reading that a rebuild could then have found a deleted file in it, after its tombstone had ended. `SectorsOf` now leaves it out, which `a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild` shows.
+
 **The test.** `an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode`.
 
 **The cost.** All three nodes keep and prove the sector meanwhile, unpaid. If the verifiers' backlog outlasts the term by `redeem_windows`, two weeks on `production`, the treasury still gets the pay.

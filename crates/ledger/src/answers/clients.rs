@@ -162,6 +162,8 @@ impl Answers<SectorsOf> for Ledger {
         let span = self.tables.sectors.starting_at(from).take_while(|(id, _)| *id < end);
         let mut owned: Vec<_> =
             span.filter(|(_, sector)| sector.owner == owner).map(|(id, _)| id).collect();
+        // One that is kept after its term may outlast the tombstones of its files.
+        owned.retain(|&id| !self.has_rules_11() || self.is_in_term(id) || !self.is_closed(id));
         // Placements finish in any order, and a listing that left one out would pass it for good.
         owned.extend(self.rounds().filter_map(|round| match round.purpose {
             Purpose::Placement { sector, owner: opener, .. } => {

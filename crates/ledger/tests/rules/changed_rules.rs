@@ -1,6 +1,7 @@
 //! Each rule that differs from release 0.2's, and the state that release computes for the same blocks.
 
 use ledger::Ledger;
+use protocol::calls::question::SectorsOf;
 use protocol::*;
 
 use crate::tail_world::{self, PADS};
@@ -110,6 +111,17 @@ fn an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode() {
         finding.into_iter().for_each(|finding| world.inspect(Scope::Backlog, finding));
         assert_eq!(balance_at_the_end(&mut world), Credits::ZERO, "{finding:?}");
     }
+}
+
+#[test]
+fn a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild() {
+    let mut world = repaired(Ledger::new);
+    let listed =
+        |world: &World| world.ask(SectorsOf { owner: payer().public(), from: SECTOR }).sectors;
+    world.windows(world.sector(SECTOR).ends.0 - world.ledger.time().window.0);
+    assert_eq!(listed(&world), [SECTOR]);
+    world.windows(1);
+    assert_eq!((world.status().sectors, listed(&world)), (1, vec![]));
 }
 
 /// A node has missed two slots, and has passed its latest challenge in the same window.
