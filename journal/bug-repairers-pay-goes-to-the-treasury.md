@@ -11,6 +11,8 @@ Paying without the decode was rejected, since it would reward a fake repair of a
 
 At first such a sector was still listed to its owner. We saw by reading that a rebuild could then have found a deleted file in it, after its tombstone had ended. `SectorsOf` now leaves it out, which `a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild` shows.
 
-**The test.** `an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode`.
+A repair that was itself replaced before its decode lost its pay in the same way. That pay now waits with the suspended collateral, and goes to the node if it redeems the copy.
+
+**The tests.** `an_honest_repairer_is_paid_although_the_sector_ends_before_its_decode` and `a_repairer_that_is_replaced_before_its_decode_is_paid_if_it_redeems_its_copy`.
 
 **The cost.** All three nodes keep and prove the sector meanwhile, unpaid. If the verifiers' backlog outlasts the term by `redeem_windows`, two weeks on `production`, the treasury still gets the pay.

@@ -64,6 +64,7 @@ impl Ledger {
         let debts = tables.debts.iter().map(|(_, debt)| debt.segment_windows);
         let made_up = tables.arrears.iter().map(|(_, arrears)| arrears.made_up_segment_windows);
         let delayed = debts.chain(made_up).map(|it| profile.prices.segment_window.times(it));
+        let delayed = delayed.chain(tables.suspended_pay.iter().map(|(_, pay)| *pay));
         let owed: Credits =
             this_window.chain(later_windows).chain(lanes).chain(fees).chain(delayed).sum();
         assert_eq!(owed, self.head.escrow, "escrow");

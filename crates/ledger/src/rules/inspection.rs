@@ -210,12 +210,32 @@ impl Ledger {
 
     /// Gives this replica's part of what its node had withheld to the node, or to the treasury.
     pub(super) fn settle_unchecked(&mut self, inspection: &Inspection, sound: bool) {
+        let pay = self.take_withheld(inspection);
+        self.settle_pay(inspection.node, pay, sound);
+    }
+
+    pub(super) fn settle_pay(&mut self, node: NodeId, pay: Credits, sound: bool) {
+        if sound { self.tables.nodes[node].earnings += pay } else { self.credit_treasury(pay) }
+    }
+
+    /// A repair has lost its seat before its decode. If it can be redeemed, that decode settles its pay.
+    pub(super) fn suspend_pay(&mut self, inspection: &Inspection) {
+        let key = (inspection.node, inspection.replica);
+        if !self.has_rules_11() || !self.tables.suspensions.contains(key) {
+            return self.settle_unchecked(inspection, false);
+        }
+        let pay = self.take_withheld(inspection);
+        self.head.escrow += pay;
+        self.tables.suspended_pay.insert(key, pay);
+    }
+
+    fn take_withheld(&mut self, inspection: &Inspection) -> Credits {
         let node = &mut self.tables.nodes[inspection.node];
         let segments = u64::from(inspection.sector_segments);
         let pay = node.withheld.share(segments, node.held.unchecked_segments);
         node.withheld -= pay;
         node.held.unchecked_segments -= segments;
         self.head.totals.repairs_unchecked -= 1;
-        if sound { node.earnings += pay } else { self.credit_treasury(pay) }
+        pay
     }
 }

@@ -144,7 +144,10 @@ impl Ledger {
     pub(super) fn settle_redemption(&mut self, inspection: &Inspection, finding: Finding) {
         let &Inspection { node, replica, .. } = inspection;
         match finding {
-            Finding::Sound => self.return_suspended(node, replica),
+            Finding::Sound => {
+                self.settle_suspended_pay(node, replica, true);
+                self.return_suspended(node, replica);
+            }
             Finding::Forged => self.forfeit_to_successor(node, replica),
             Finding::Undelivered => {
                 self.tables.nodes[node].redeeming.retain(|&other| other != replica);
@@ -229,7 +232,15 @@ impl Ledger {
         node.faults.redeemed += amount;
     }
 
+    fn settle_suspended_pay(&mut self, node: NodeId, replica: ReplicaId, sound: bool) {
+        if let Some(pay) = self.tables.suspended_pay.remove((node, replica)) {
+            self.head.escrow -= pay;
+            self.settle_pay(node, pay, sound);
+        }
+    }
+
     fn take_suspended(&mut self, id: NodeId, replica: ReplicaId) -> Credits {
+        self.settle_suspended_pay(id, replica, false);
         let Some(Suspension { amount, .. }) = self.tables.suspensions.remove((id, replica)) else {
             return Credits::ZERO;
         };

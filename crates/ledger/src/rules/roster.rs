@@ -219,7 +219,7 @@ impl Ledger {
         self.unqueue_repair(replica);
         self.cancel_reads_of(replica);
         if let Some(unchecked) = self.tables.inspections.remove((Scope::Backlog, replica)) {
-            self.settle_unchecked(&unchecked, false);
+            self.suspend_pay(&unchecked);
         }
         self.unseat_tail(replica);
         self.unseat_fresh(seat.node(), replica);

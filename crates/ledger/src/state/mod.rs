@@ -287,6 +287,9 @@ tables! {
     71 pad_waits: PublicKey => PadWait,
     /// The nodes that a sector's owner cannot upload to, until the sector is placed.
     72 avoided: SectorId => Vec<NodeId>,
+    /// What was withheld for a repair that was replaced before its decode. It waits in escrow for as
+    /// long as that copy's suspension.
+    73 suspended_pay: (NodeId, ReplicaId) => Credits,
 }
 
 impl Ledger {

@@ -124,6 +124,35 @@ fn a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild() {
     assert_eq!((world.status().sectors, listed(&world)), (1, vec![]));
 }
 
+#[test]
+fn a_repairer_that_is_replaced_before_its_decode_is_paid_if_it_redeems_its_copy() {
+    let repairer = repaired(Ledger::new).holders(SECTOR)[0];
+    let replaced = |start| {
+        let mut world = repaired(start);
+        world.add_node(4, 4);
+        world.conduct[repairer as usize] = Conduct::Dead;
+        while world.holders(SECTOR)[0] == repairer {
+            world.slot();
+            world.commit_repairs();
+            world.pass_checks();
+        }
+        world.conduct[repairer as usize] = Conduct::Honest;
+        world
+    };
+    let bounty = profile().prices.repair_fee.times(SECTOR_SEGMENTS);
+    for (start, finding, pay) in [
+        (Ledger::new as Start, Finding::Sound, bounty),
+        (Ledger::new, Finding::Forged, Credits::ZERO),
+        (Ledger::new, Finding::Undelivered, Credits::ZERO),
+        (Ledger::founding, Finding::Sound, Credits::ZERO),
+    ] {
+        let mut world = replaced(start);
+        world.redeem_all(repairer, finding);
+        world.windows(TERM + 2);
+        assert_eq!(world.node(repairer).balance, pay, "{finding:?}");
+    }
+}
+
 /// A node has missed two slots, and has passed its latest challenge in the same window.
 fn recovering(start: Start) -> World {
     let mut world = with_pads(start, 3, &[0, 1, 2]);
