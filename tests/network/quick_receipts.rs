@@ -316,3 +316,20 @@ async fn an_old_catalogue_does_not_take_the_sealed_receipt_from_the_labs_folder(
     rig.cli(["get", "s3://lab/file", "fetched"]).await.ok();
     assert!(kept().form() == Form::Sealed, "the sealed receipt was replaced");
 }
+
+#[tokio::test]
+async fn a_lab_that_asks_at_once_finds_each_receipted_batch_on_the_ledger() {
+    let rig = with_long_windows().await;
+    let payer = Payer::new(&rig).await;
+    let lab = Network::new(payer.network.genesis().clone(), &protocol::SecretKey::generate());
+    let sector = payer.open().await.unwrap();
+    let (terms, mut last) = (payer.open_lane(&sector, 0).await.unwrap(), None);
+    for count in 1..=6 {
+        let batch = payer.sign(&terms, last.as_ref(), 1);
+        payer.send(&terms, &batch).await.unwrap();
+        assert!(payer.has_receipt(&batch).await);
+        let listed = lab.ask(&BatchesOf { sector: sector.id, segment: 0 }, PATIENCE).await.unwrap();
+        assert_eq!(listed.map(|it| it.batches.len()), Some(count));
+        last = Some(batch);
+    }
+}

@@ -1,7 +1,7 @@
 //! Answers about lanes.
 
 use protocol::calls::lanes::{EndOfLane, LaneEnd, StrandedAt, TermsOf};
-use protocol::{LaneBatch, LaneId, LaneTerms, PublicKey};
+use protocol::{LaneBatch, LaneId, LaneTerms, PublicKey, SectorId};
 
 use super::Answers;
 use crate::state::BatchKey;
@@ -16,6 +16,11 @@ impl Ledger {
     /// A lane, while it is open or frozen.
     pub fn lane(&self, id: LaneId) -> Option<&Lane> {
         self.tables.lanes.get(id.sector).filter(|lane| lane.terms.id == id)
+    }
+
+    /// A sector's lane that is open or frozen.
+    pub fn lane_in(&self, sector: SectorId) -> Option<LaneId> {
+        self.tables.lanes.get(sector).map(|lane| lane.terms.id)
     }
 
     /// Whether a lane has closed or can never open, as opposed to unclosed or not yet heard of.

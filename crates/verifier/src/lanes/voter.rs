@@ -141,6 +141,11 @@ impl Voter {
         self.lanes.get(&LaneId { sector, segment: placed.segment })?.saved(&placed.batch)
     }
 
+    /// The page at which the batches end that we give receipt shares for in this lane.
+    pub fn certified_end_page(&self, id: LaneId) -> Option<u32> {
+        self.lanes.get(&id)?.certified().map(|batch| batch.end_page()).max()
+    }
+
     /// Whether we give receipt shares in a lane, though every lane on this ledger is still empty.
     pub fn is_ahead_of_empty_lanes(&self, ledger: &Ledger) -> bool {
         let votes = |lane: &Lane| self.lanes.get(&lane.terms.id);

@@ -34,7 +34,7 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Dial, Endorsed, Fates, HasLostHistory,
     LacksShare, Parcel, ReadClock, ReadHeight, Refused, Submit,
 };
-use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, Statement};
+use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, SectorId, Statement};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -122,12 +122,14 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<StatusOf>)
         .route(prompt::<ReleaseOf>)
         .route(prompt::<RulesInForce>)
-        .route(prompt::<CustodyOf>)
+        .route(|desk, caller, asked @ CustodyOf(id)| after_receipts(desk, caller, asked, id))
         .route(prompt::<IsDecoded>)
         .route(prompt::<TermsOf>)
         .route(prompt::<EndOfLane>)
         .route(prompt::<StrandedAt>)
-        .route(prompt::<BatchesOf>)
+        .route(|desk, caller, asked @ BatchesOf { sector, .. }| {
+            after_receipts(desk, caller, asked, sector)
+        })
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
             standing(desk, caller, asked, move |ledger| known != Some(ledger.tails_version(node)))
@@ -288,6 +290,30 @@ async fn status(desk: Arc<Desk>, caller: PublicKey, question: GetStatus) -> Opti
     }
     let status = bulky(desk, caller, question).await?;
     Some(Status { masked_bytes: status.masked_bytes.max(least_bytes), ..status })
+}
+
+/// A question with which a lab checks its receipt. It waits until the ledger has heard of those that we
+/// have signed in this sector, which takes up to a slot. Nodes and gateways follow lanes themselves.
+async fn after_receipts<Q: Question>(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    question: Q,
+    sector: SectorId,
+) -> Q::Reply
+where
+    Ledger: Answers<Q>,
+{
+    let lane = desk.shared.level_head().and_then(|head| head.ledger.lane_in(sector));
+    if let Some(id) = lane.filter(|_| !desk.is_known(caller))
+        && let Some(end_page) = desk.shared.lanes.step(|voter| voter.certified_end_page(id))
+    {
+        let has_heard = |head: &Arc<Head>| {
+            head.ledger.lane(id).is_none_or(|it| it.chain.end_page >= end_page).then_some(())
+        };
+        let patience = desk.shared.network.genesis().profile.slot() + LONGEST_REPORT;
+        _ = timeout(patience, desk.wait_for(&desk.ration(caller), has_heard)).await;
+    }
+    prompt(desk, caller, question).await
 }
 
 /// A question that takes a look-up or two, and is looked at again after each block.
