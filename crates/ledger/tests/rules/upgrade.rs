@@ -169,3 +169,20 @@ fn only_batches_from_before_the_upgrade_may_be_opened_untied_whatever_release_a_
     }
     assert_eq!(Vec::from_iter(is_tied), [(old, false), (new, true)]);
 }
+
+/// An upgraded gateway takes a new lease, so one that holds a lease from before has no lanes.
+#[test]
+#[should_panic(expected = "it has paid for a sector that it cannot write to")]
+fn a_gateway_of_release_0_1_pays_for_no_sector_after_the_upgrade() {
+    let mut blocks: Vec<Vec<Bytes>> =
+        codec::decode(include_bytes!("../blocks/append-in-flight")).unwrap();
+    let lease = Action::TakeLease { lease: protocol::LeaseId(1), after: None };
+    blocks.push(vec![codec::encode(&World::new(0, 1).sign(&payer(), lease)).into()]);
+    let mut world = migrated(tail_world::profile(), 3, &blocks);
+    crate::new_rules::vote(&mut world.ledger, &[0, 1, 2]);
+    for node in 0..3 {
+        world.must(&key("node", node), Action::AnnounceRelease(Release::current()));
+    }
+    let opened = world.send(&payer(), Action::OpenSector { term_windows: 1 });
+    assert!(opened.is_err(), "it has paid for a sector that it cannot write to");
+}
