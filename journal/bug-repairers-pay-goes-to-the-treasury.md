@@ -9,7 +9,8 @@
 **The fix.** Under rules 11 a sector is kept after its term until its repairs have been decoded, as it already was for the check of a seal. That ends if the repair falls due, or after `redeem_windows`.
 Paying without the decode was rejected, since it would reward a fake repair of a sector that is about to end.
 
-At first such a sector was still listed to its owner. We saw by reading that a rebuild could then have found a deleted file in it, after its tombstone had ended. `SectorsOf` now leaves it out, which `a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild` shows.
+At first such a sector still looked alive to its owner. A rebuild could have found a deleted file in it, after its tombstone had ended. And an independent tester, a model, saw that its files would stay listed although they could not be renewed.
+Verifiers now tell everyone but nodes that it is gone. `a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild` shows the ledger's part of that.
 
 A repair that was itself replaced before its decode lost its pay in the same way. That pay now waits with the suspended collateral, and goes to the node if it redeems the copy.
 

@@ -8,8 +8,8 @@ use protocol::calls::question::{
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
-    Contents, Credits, Form, LeaseId, REPLICAS, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
-    SectorInfo,
+    Contents, Credits, Form, LeaseId, PublicKey, REPLICAS, Rejection, Saved, SavedReplica,
+    SeatInfo, SectorId, SectorInfo,
 };
 
 use super::{Answers, is_forgotten};
@@ -63,6 +63,16 @@ impl Ledger {
             ends: sector.ends,
             contacts: self.contacts(id, sector.seats.map(|seat| seat.node())),
         }
+    }
+
+    /// A repaired sector may be kept for weeks after its term, but only nodes are told so. Its files
+    /// cannot be renewed, and may outlast their tombstones.
+    pub fn has_ended_for(&self, caller: PublicKey, id: SectorId) -> bool {
+        let mut seats = self.tables.sectors.get(id).into_iter().flat_map(|it| &it.seats);
+        self.has_rules_11()
+            && seats.any(|seat| seat.replica(id).is_repair())
+            && !self.is_in_term(id)
+            && self.node_id(caller).is_none()
     }
 
     /// Closed or gone, as opposed to open or not yet heard of.
@@ -162,8 +172,7 @@ impl Answers<SectorsOf> for Ledger {
         let span = self.tables.sectors.starting_at(from).take_while(|(id, _)| *id < end);
         let mut owned: Vec<_> =
             span.filter(|(_, sector)| sector.owner == owner).map(|(id, _)| id).collect();
-        // One that is kept after its term may outlast the tombstones of its files.
-        owned.retain(|&id| !self.has_rules_11() || self.is_in_term(id) || !self.is_closed(id));
+        owned.retain(|&id| !self.has_ended_for(owner, id));
         // Placements finish in any order, and a listing that left one out would pass it for good.
         owned.extend(self.rounds().filter_map(|round| match round.purpose {
             Purpose::Placement { sector, owner: opener, .. } => {

@@ -122,6 +122,7 @@ fn a_sector_that_is_kept_after_its_term_is_not_listed_for_a_rebuild() {
     assert_eq!(listed(&world), [SECTOR]);
     world.windows(1);
     assert_eq!((world.status().sectors, listed(&world)), (1, vec![]));
+    assert!(!world.ledger.has_ended_for(key("node", 0).public(), SECTOR));
 }
 
 #[test]

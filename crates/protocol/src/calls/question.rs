@@ -179,7 +179,7 @@ pub struct IsDecoded(pub ReplicaId);
 
 asks!(IsDecoded, "ledger/decoded/1" => bool);
 
-/// Which sectors does this key own, from this id on? Those whose term is over are left out.
+/// Which sectors does this key own, from this id on?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct SectorsOf {
     /// The owner.

@@ -116,13 +116,17 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<BalanceOf>)
         .route(prompt::<LeaseOf>)
         .route(prompt::<UnheededBefore>)
-        .route(prompt::<Locate>)
+        .route(|desk: Arc<Desk>, caller, asked @ Locate(id)| {
+            unless_ended(desk.clone(), caller, id, prompt(desk, caller, asked))
+        })
         .route(prompt::<EndOfRepair>)
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<ReleaseOf>)
         .route(prompt::<RulesInForce>)
-        .route(|desk, caller, asked @ CustodyOf(id)| after_receipts(desk, caller, asked, id))
+        .route(|desk: Arc<Desk>, caller, asked @ CustodyOf(id)| {
+            unless_ended(desk.clone(), caller, id, after_receipts(desk, caller, asked, id))
+        })
         .route(prompt::<IsDecoded>)
         .route(prompt::<TermsOf>)
         .route(prompt::<EndOfLane>)
@@ -290,6 +294,18 @@ async fn status(desk: Arc<Desk>, caller: PublicKey, question: GetStatus) -> Opti
     }
     let status = bulky(desk, caller, question).await?;
     Some(Status { masked_bytes: status.masked_bytes.max(least_bytes), ..status })
+}
+
+/// Says that a sector is gone, if it [has ended](Ledger::has_ended_for) for this caller.
+async fn unless_ended<T>(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    sector: SectorId,
+    reply: impl Future<Output = Option<Option<T>>>,
+) -> Option<Option<T>> {
+    let found = reply.await?;
+    let has_ended = desk.shared.head()?.ledger.has_ended_for(caller, sector);
+    Some(found.filter(|_| !has_ended))
 }
 
 /// A question with which a lab checks its receipt. It waits until the ledger has heard of those that we
