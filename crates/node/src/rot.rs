@@ -39,6 +39,13 @@ impl Quarantine {
         daemon::rename_durably(path, &self.0.join(name))
     }
 
+    /// Adds a copy of a file from another disk, unless one of this name is here.
+    pub(crate) fn add(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        ensure_folder(&self.0)?;
+        let path = self.0.join(name);
+        if path.try_exists()? { Ok(()) } else { daemon::write_atomically(&path, bytes) }
+    }
+
     /// The files whose names begin like this.
     pub(crate) fn files(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
         let mut files = Vec::new();

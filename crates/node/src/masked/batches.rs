@@ -36,7 +36,7 @@ use crate::rot::{Quarantine, unless_read_only};
 use crate::store::gate::{Gate, Place};
 use crate::store::{Replica, StoreError};
 
-const NAME_PREFIX: &str = "batch-";
+pub(super) const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
 const HEADER_EXTENSION: &str = "header";
 const LOCK_EXTENSION: &str = "lock";
@@ -200,6 +200,11 @@ impl BatchStore {
     /// here. That disk may be unplugged again, and keeps what it has.
     pub(super) fn copy_in(&self, old: &Path, old_certificates: &Path) -> io::Result<()> {
         let Some((Header { replica, placed, pad, .. }, _)) = read_header(old)? else {
+            let bytes = std::fs::read(old)?;
+            if !bytes.is_empty() {
+                tracing::warn!(path = %old.display(), "copying an illegible batch into quarantine");
+                self.quarantine.add(&name_of_copy(&bytes), &bytes)?;
+            }
             return Ok(());
         };
         if self.verify(&BatchKey { replica: replica.id, placed, pad }).is_ok() {
@@ -212,8 +217,7 @@ impl BatchStore {
             Some((extension, std::fs::read(certificate.with_extension(extension)).ok()?))
         };
         let beside = EVIDENCE_EXTENSIONS.map(read);
-        // Named by its contents, so that a damaged one is not copied anew at each start.
-        let path = self.folder.join(format!("{NAME_PREFIX}{:.16}", blake3::hash(&bytes).to_hex()));
+        let path = self.folder.join(name_of_copy(&bytes));
         let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
         if path.try_exists()? {
             return Ok(());
@@ -625,6 +629,11 @@ impl BatchFile {
     fn marker(&self) -> PathBuf {
         self.path.with_extension(SAVED_EXTENSION)
     }
+}
+
+/// It goes by the contents, so that a damaged file is not copied anew at each start.
+fn name_of_copy(bytes: &[u8]) -> String {
+    format!("{NAME_PREFIX}{:.16}", blake3::hash(bytes).to_hex())
 }
 
 fn remove_with_marker(batch: &Path) {

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use proof::{
     Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, Layout, Mask, MaskedTrees, Opening,
     PageRoots, PageTree,
@@ -79,7 +80,10 @@ impl MaskedStore {
             return Ok(());
         }
         let certificates = old_data_dir.join(CERTIFICATES_FOLDER);
-        let copies = folder.read_dir()?.map(|it| self.batches.copy_in(&it?.path(), &certificates));
+        let quarantined = Quarantine::in_folder(old_data_dir).files(batches::NAME_PREFIX);
+        let paths =
+            folder.read_dir()?.map_ok(|it| it.path()).chain([quarantined].into_iter().flatten_ok());
+        let copies = paths.map(|path| self.batches.copy_in(&path?, &certificates));
         Vec::from_iter(copies).into_iter().collect()
     }
 

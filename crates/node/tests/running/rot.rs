@@ -147,6 +147,24 @@ async fn a_batch_with_no_header_and_no_marker_is_kept_and_comes_back_with_the_le
     assert!(survivor.rig.proves_masked(&survivor.tail).await);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_with_no_header_comes_back_from_an_old_first_disk_too() {
+    for folder in ["tails-1", "quarantine"] {
+        let mut survivor = Survivor::stopped().await;
+        let (file, old) = (survivor.batch_file(), survivor.rig.folder.path().join("old disk"));
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[..64].fill(0);
+        fs::remove_file(&file).unwrap();
+        fs::create_dir_all(survivor.file(folder)).unwrap();
+        fs::write(survivor.file(folder).join(file.file_name().unwrap()), bytes).unwrap();
+        let config = &mut survivor.rig.nodes[0].config;
+        fs::rename(&config.data_dir, &old).unwrap();
+        config.extra_disks = vec![node::DiskConfig { path: old, capacity_bytes: 0 }];
+        survivor.rig.restart(0).await;
+        until(async || survivor.serves_everything().await).await;
+    }
+}
+
 /// A write that a power cut interrupts leaves any part of the file, with zeros or nothing for the rest.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_torn_batch_neither_stops_the_node_nor_displaces_the_whole_one() {
