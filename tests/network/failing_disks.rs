@@ -81,6 +81,19 @@ async fn a_segment_on_a_bad_block_is_healed_into_another_slot() {
 
 #[tokio::test]
 async fn uploads_avoid_a_node_that_cannot_sync_although_it_is_alone_in_its_region() {
+    let (rig, node) = avoid_a_lone_node("sync").await;
+    std::fs::remove_file(rig.path("fault")).unwrap();
+    wait_for("its room", async || rig.node_status(&node).await.capacity_segments > 1000).await;
+}
+
+#[tokio::test]
+async fn uploads_avoid_such_a_node_if_its_writes_hang() {
+    let (rig, node) = avoid_a_lone_node("stall").await;
+    wait_for("an empty offer", async || rig.node_status(&node).await.capacity_segments < 1000)
+        .await;
+}
+
+async fn avoid_a_lone_node(fault: &str) -> (Rig, Process) {
     let rig = Setup { nodes: 4, regions: 3, ..Setup::default() }.start().await;
     let node = &rig.nodes()[2];
     let [_sound] = add_disks(&rig, node, 1 << 30).await;
@@ -90,11 +103,9 @@ async fn uploads_avoid_a_node_that_cannot_sync_although_it_is_alone_in_its_regio
         rig.holders(&receipt).iter().any(|it| it.id == node.id)
     };
     wait_for("an upload to that node", is_a_holder).await;
-    harm(&rig, "sync");
+    harm(&rig, fault);
     assert!(!is_a_holder().await);
-
-    std::fs::remove_file(rig.path("fault")).unwrap();
-    wait_for("its room", async || rig.node_status(&node).await.capacity_segments > 1000).await;
+    (rig, node)
 }
 
 #[tokio::test]

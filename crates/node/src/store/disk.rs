@@ -190,8 +190,9 @@ impl Disk {
     /// Looks whether the disk refuses writes, and returns that if it has changed.
     pub(super) fn check_read_only(&self) -> Option<bool> {
         let is_read_only = self.gate.is_hung()
+            || self.gate.has_overdue_write()
             || self.files.is_read_only()
-            || self.gate.still_fails(|| self.files.test_write());
+            || self.gate.still_fails(|| self.change(Files::test_write));
         let was = self.is_read_only.swap(is_read_only, Ordering::Relaxed);
         (was != is_read_only).then_some(is_read_only)
     }

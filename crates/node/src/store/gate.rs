@@ -3,9 +3,9 @@
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Mutex, mpsc};
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use daemon::lock;
 use itertools::Itertools;
@@ -37,6 +37,8 @@ pub(crate) struct Gate {
     bad_places: AtomicUsize,
     /// While there is one, no slot is written, since it could land on top of a later write.
     writes: Abandoned,
+    /// The writes that are under way, each with the time at which a check first saw it.
+    under_way: Mutex<Vec<(Weak<()>, Option<Instant>)>>,
     /// Whether a write has failed since the last test write that passed.
     is_suspect: AtomicBool,
 }
@@ -76,8 +78,20 @@ impl Gate {
 
     /// Runs a write unless the disk hangs, and notes a failure.
     pub(super) fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let (running, mut under_way) = (Arc::new(()), lock(&self.under_way));
+        under_way.retain(|(write, _)| write.strong_count() > 0);
+        under_way.push((Arc::downgrade(&running), None));
+        drop(under_way);
         let written = self.check_answers().and_then(|()| write());
         written.inspect_err(|_| self.is_suspect.store(true, Ordering::Relaxed))
+    }
+
+    /// Whether some write has outlasted the timeout. Those of pads and batches are never given up.
+    pub(super) fn has_overdue_write(&self) -> bool {
+        let mut under_way = lock(&self.under_way);
+        let running = under_way.iter_mut().filter(|(write, _)| write.strong_count() > 0);
+        let ages = running.map(|(_, seen)| seen.get_or_insert_with(Instant::now).elapsed());
+        ages.max() > Some(WRITE_TIMEOUT)
     }
 
     /// Whether a write has failed, and this test write fails too.
