@@ -82,9 +82,11 @@ async fn a_vanished_disk_is_offered_no_more_and_its_replica_is_repaired() {
     let rig = Setup { profile, ..Setup::default() }.start().await;
     let receipt = rig.save("file", &random_bytes(10_000)).await;
     let node = &rig.holders(&receipt)[0];
+    let vanished = rig.status().await.window;
     // The node may make a file for its next batch while the folder is being emptied.
     wait_for("the disk to vanish", async || fs::remove_dir_all(&node.data_dir).is_ok()).await;
     wait_for("a new offer", async || rig.node_status(node).await.capacity_segments == 0).await;
     wait_until_replaced(&rig, &receipt, node).await;
-    assert!(!node.log().contains("giving up a lost replica"));
+    let last_strike = vanished.after(rig.profile().repair_after - 1);
+    assert!(rig.status().await.window >= last_strike, "the replica was given up");
 }
