@@ -62,6 +62,8 @@ pub(super) struct Flights {
     /// A batch that has no receipt so many ticks after it was masked has missed its first challenge.
     challenge_ticks: u32,
     slot: Duration,
+    /// A relay that begins later than this may itself be why a first challenge is missed.
+    timely_relay: Duration,
 }
 
 /// A batch that is packed.
@@ -104,6 +106,7 @@ struct Attempt {
     /// Whether it has needed the relay. The wait for that is set by the typical time, so its own time
     /// must not count towards that.
     is_relayed: bool,
+    relay_after: Duration,
     /// Whether it has passed its first challenge, and waits only for its nodes to keep the certificate.
     is_certified: bool,
     phase: Phase,
@@ -160,6 +163,7 @@ impl Flights {
             gave_up_at: None,
             backoff: 0,
             slot: profile.slot(),
+            timely_relay: profile.deadline() / 2,
             challenge_ticks: profile.deadline_ms.div_ceil(profile.slot_ms) + 1,
         }
     }
@@ -283,6 +287,7 @@ impl Flights {
             began,
             is_congested,
             is_stalled,
+            relay_after,
             is_certified,
             phase,
             ..
@@ -302,7 +307,17 @@ impl Flights {
                     let has_missed = cx.now > *time + self.slot * self.challenge_ticks
                         && cx.tick > tick.map(|tick| tick.after(self.challenge_ticks));
                     if has_missed && failed.insert(to.lane) {
-                        cx.blame(to, 0..REPLICAS, Offence::Stall, "a first challenge was missed");
+                        if *relay_after <= self.timely_relay.max(RELAY_SLACK) {
+                            cx.blame(
+                                to,
+                                0..REPLICAS,
+                                Offence::Stall,
+                                "a first challenge was missed",
+                            );
+                        }
+                        // No relayed batch would ever bring this down.
+                        let typical = &mut self.timings[0].whole;
+                        *typical = self.timely_relay.saturating_sub(RELAY_SLACK).min(*typical);
                     }
                 }
                 Phase::Masking(masking) if firsts.contains_key(&to.lane) => {
@@ -601,6 +616,7 @@ impl Flights {
             is_stalled: false,
             is_closed: false,
             is_relayed: false,
+            relay_after,
             is_certified: false,
             phase,
         };

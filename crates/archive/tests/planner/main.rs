@@ -412,6 +412,16 @@ fn files_that_all_need_the_relay_do_not_get_slower_and_slower() {
 }
 
 #[test]
+fn a_gateway_whose_relay_came_too_late_relays_sooner() {
+    let mut shape = one_machine();
+    // Shorter than the first guess at a batch's time.
+    shape.profile.deadline_ms = 250;
+    let (faults, window) = ([(Fault::NeedsRelay, START..Duration::MAX)], shape.profile.window());
+    let run = Run::of(shape, 1, &faults, steady(LAB, 30.0, 1000..2000, seconds(60)));
+    assert!(run.p99(LAB) < window / 2, "{:?}", run.p99(LAB));
+}
+
+#[test]
 fn a_gateway_whose_batches_all_fail_is_not_ready_until_it_is_time_to_try_again() {
     let (shape, faults) = (one_machine(), [(Fault::BadDisk(0), START..Duration::MAX)]);
     let mut files = Files::new(shape.profile.segment_bytes());

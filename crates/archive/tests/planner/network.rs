@@ -412,7 +412,9 @@ impl Network {
             }
             let fails = nodes.into_iter().any(|node| faults.iter().any(|it| self.has(it(node))));
             // One that misses its first challenge is certified only once it is sealed.
-            let wait = match fails || self.random.random_bool(mishaps) {
+            let is_relay_late =
+                self.has(Fault::NeedsRelay) && sent.relay_after > self.shape.profile.deadline();
+            let wait = match fails || is_relay_late || self.random.random_bool(mishaps) {
                 true => self.shape.profile.window() / 2 + sealing,
                 false if self.has(Fault::NeedsRelay) => {
                     self.at(self.now, Step::Tell(Event::Relayed(sent.attempt)));
