@@ -206,3 +206,12 @@ async fn a_node_starts_and_serves_beside_a_disk_that_hangs() {
     let node = expose(&rig, &node, &second).await;
     wait_until_it_serves(&rig, &node, &receipt, &bytes).await;
 }
+
+#[tokio::test]
+async fn a_bad_block_under_a_node_s_marks_holds_up_no_receipt() {
+    let (rig, node) = three_nodes().await;
+    harm(&rig, "bad /log-mark.json 0 4096");
+    expose(&rig, &node, &node.data_dir).await;
+    save_patiently(&rig, "file", &random_bytes(1000)).await;
+    assert!(!rig.gateways()[0].log().contains("a node did not keep a certificate"));
+}

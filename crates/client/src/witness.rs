@@ -177,9 +177,12 @@ fn overwrite(path: &Path, marks: &[Mark]) -> io::Result<()> {
     if !path.metadata().is_ok_and(|file| file.len() == lines.len() as u64) {
         return daemon::write_atomically(path, &lines);
     }
-    let mut file = File::options().write(true).open(path)?;
-    file.write_all(&lines)?;
-    file.sync_data()
+    let in_place = File::options().write(true).open(path).and_then(|mut file| {
+        file.write_all(&lines)?;
+        file.sync_data()
+    });
+    // Every receipt waits for this, so one bad block must not fail it for good.
+    in_place.or_else(|_| daemon::write_atomically(path, &lines))
 }
 
 #[cfg(test)]
