@@ -380,3 +380,18 @@ These are fixed, or went with the code that had them:
 - [A file that the gateway could not pay for raised no alert](bug-unaffordable-renewal-raised-no-alert.md)
 - [Four open bugs of an unread sector](bug-what-an-unread-sector-costs.md)
 - [Changing the rules in place](changing-rules-in-place.md)
+- [A lane whose nodes are all away stops every upload](bug-absent-lane-stops-uploads.md)
+- [A bad block under a node's marks held up every receipt](bug-bad-block-under-the-marks.md)
+- [A read that a cut-off gateway refused was in no access log](bug-cut-off-read-not-logged.md)
+- [A last copy with a damaged header was passed over on an old disk](bug-damaged-tail-on-an-old-disk.md)
+- [A gateway's memory has not been seen to level off](bug-gateway-memory-grows.md)
+- [A node whose syncs hung went on offering room](bug-hung-first-disk-stopped-uploads.md)
+- [A default lock that is applied late is too short](bug-late-default-lock-is-short.md)
+- [A gateway blamed three nodes for its own late relay](bug-late-relay-blamed-the-nodes.md)
+- [One lying verifier can freeze every lane once a window](bug-liar-freezes-every-lane.md)
+- [A lab could not revoke a key in read-only mode](bug-no-revocation-in-read-only-mode.md)
+- [A gateway of release 0.1 pays for sectors that it cannot use](bug-old-gateway-pays-for-sectors.md)
+- [Release 0.1's `put` called saved files unsaved](bug-old-put-called-saved-files-unsaved.md)
+- [`put` takes up an upload that it cannot complete](bug-restored-upload-cannot-finish.md)
+- [A gateway leaves out a node whose only pad it has borrowed](bug-sound-lone-node-is-left-out.md)
+- [What the second set of fixes cost](cost-of-the-second-fixes.md)
