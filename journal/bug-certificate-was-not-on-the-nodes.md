@@ -21,3 +21,5 @@ Any copy of a node's disk from after the answer therefore has the certificate to
 **The cost.** Every receipt takes one more round trip to its slowest node, and waits there for a signature's check and three syncs in a row. Nodes no longer ask the verifiers for those certificates.
 
 **What remains.** A node of release 0.2.0 does not know the call, and is not waited for. Nor are the nodes of a batch that a gateway finds saved after a crash. Both fetch the certificate as before.
+
+**Still open, with no test.** A gateway does not avoid a region's only node that never keeps certificates. Each batch is then kept and paid for three times, and waits for a seal. An independent tester, a model, found that.
