@@ -167,7 +167,8 @@ pub enum Action {
     AwaitPads(SectorId),
     /// Like `OpenSector`, from a payer that cannot upload to these nodes. It may name up to
     /// [`MAX_AVOIDED_NODES`]. They are left out only if they are few, and there is a place without them.
-    OpenSectorAvoiding { term_windows: u32, nodes: Vec<PublicKey> },
+    /// With `region_of`, that node's whole region is left out first, however large it is.
+    OpenSectorAvoiding { term_windows: u32, nodes: Vec<PublicKey>, region_of: Option<PublicKey> },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -115,10 +115,12 @@ impl Ledger {
             Action::ChangeSeal(seal) => self.change_seal(author, seal),
             Action::Transfer { to, amount } => self.transfer(author, to, amount),
             Action::OpenSector { term_windows } => {
-                return self.open_sector(author, term_windows, &[]).map(Effect::Opening);
+                return self.open_sector(author, term_windows, &[], None).map(Effect::Opening);
             }
-            Action::OpenSectorAvoiding { term_windows, nodes } => {
-                return self.open_sector(author, term_windows, &nodes).map(Effect::Opening);
+            Action::OpenSectorAvoiding { term_windows, nodes, region_of } => {
+                return self
+                    .open_sector(author, term_windows, &nodes, region_of)
+                    .map(Effect::Opening);
             }
             Action::AwaitPads(sector) => self.await_pads(author, sector),
             Action::CloseSector(sector) => self.close_own_sector(author, sector),

@@ -6,7 +6,7 @@ use proof::Dice;
 use protocol::{NodeId, Profile, PublicKey, REPLICAS};
 
 use crate::Ledger;
-use crate::state::{Node, PoolOf};
+use crate::state::{Avoided, Node, PoolOf};
 
 /// An operator with nodes in several regions can lead a draw into a corner that another avoids.
 const DRAWS_FOR_THREE_REGIONS: usize = 16;
@@ -19,6 +19,7 @@ const WINDOWS_TO_MAKE_PADS: u32 = 2;
 /// However short windows are, a new node has this long to offer its first pad.
 const LEAST_MS_TO_MAKE_PADS: u128 = 30_000;
 /// A payer may have one in this many of the nodes left out of a draw, and so cannot choose its own.
+/// One region may be larger, since two of a sector's three nodes are outside it anyway.
 const AVOIDABLE_PARTS: usize = 3;
 /// Random tries, before a draw looks at every choice.
 const QUICK_DRAWS: usize = 8;
@@ -140,7 +141,7 @@ impl Ledger {
     pub(super) fn pick_nodes_and_seal(
         &self,
         dice: &mut Dice,
-        avoided: &[NodeId],
+        avoided: &Avoided,
     ) -> Option<([NodeId; REPLICAS], u32)> {
         let seals = &self.head.seals;
         let mut pick =
@@ -161,13 +162,15 @@ impl Ledger {
         &self,
         dice: &mut Dice,
         seal: &seal::Params,
-        avoided: &[NodeId],
+        avoided: &Avoided,
     ) -> Option<[NodeId; REPLICAS]> {
         let hosts = self.hosts(|node| self.is_below_fill_limit(node));
         let mut usable = hosts.clone();
         usable.retain(|host| !self.has_rules_11() || !self.lends_no_pads(host.id));
-        let named = avoided.iter().filter(|&&id| usable.iter().any(|host| host.id == id));
-        let heeded = Vec::from_iter(named.take(usable.len().div_ceil(AVOIDABLE_PARTS)));
+        let fewest = usable.len() - usable.len().div_ceil(AVOIDABLE_PARTS);
+        usable.retain(|host| avoided.region.as_ref() != Some(&host.region));
+        let named = avoided.nodes.iter().filter(|&&id| usable.iter().any(|host| host.id == id));
+        let heeded = Vec::from_iter(named.take(usable.len().saturating_sub(fewest)));
         usable.retain(|host| !heeded.contains(&&host.id));
         let picked = self.pick_among(&usable, dice, seal);
         picked.or_else(|| {

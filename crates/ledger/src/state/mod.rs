@@ -49,7 +49,7 @@ pub(crate) use past::PastRestores;
 pub(crate) use repair::Repair;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
-pub(crate) use sector::{Seat, Sector};
+pub(crate) use sector::{Avoided, Seat, Sector};
 use table::Table;
 pub(crate) use tail::{
     BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
@@ -286,7 +286,7 @@ tables! {
     /// By payer.
     71 pad_waits: PublicKey => PadWait,
     /// The nodes that a sector's owner cannot upload to, until the sector is placed.
-    72 avoided: SectorId => Vec<NodeId>,
+    72 avoided: SectorId => Avoided,
     /// What was withheld for a repair that was replaced before its decode. It waits in escrow for as
     /// long as that copy's suspension.
     73 suspended_pay: (NodeId, ReplicaId) => Credits,

@@ -1,6 +1,8 @@
 //! Sectors. The data roots of their segments have a table of their own, and only nodes keep the
 //! sealed roots.
 
+use std::sync::Arc;
+
 use proof::{Commitment, SectorRoot};
 use protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId, Window};
 use serde::{Deserialize, Serialize};
@@ -96,4 +98,11 @@ impl Seat {
     pub(crate) fn replica(&self, sector: SectorId) -> ReplicaId {
         ReplicaId { sector, number: self.number }
     }
+}
+
+/// What a payer has asked to have left out of a draw.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Avoided {
+    pub(crate) nodes: Vec<NodeId>,
+    pub(crate) region: Option<Arc<str>>,
 }
