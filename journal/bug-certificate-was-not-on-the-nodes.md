@@ -22,4 +22,15 @@ Any copy of a node's disk from after the answer therefore has the certificate to
 
 **What remains.** A node of release 0.2.0 does not know the call, and is not waited for. Nor are the nodes of a batch that a gateway finds saved after a crash. Both fetch the certificate as before.
 
-**Still open, with no test.** A gateway does not avoid a region's only node that never keeps certificates. Each batch is then kept and paid for three times, and waits for a seal. An independent tester, a model, found that.
+## A region's only node that never keeps certificates
+
+An independent tester, a model, found that a gateway did not avoid such a node. Each batch was kept and paid for three times or more, and waited for a seal.
+
+**The cause.** Only probes could make a gateway [name a node to leave out](bug-lone-node-stops-all-uploads.md), and this node answered them. So did one that declined every batch.
+
+**The fix.** A node is also named once it has spoilt three lanes in a row, over at least three proof deadlines (10 s at least). Being late, busy or out of pads does not count. It is left out for four times as long as it has failed, up to two windows, and one saved batch clears it.
+Meanwhile a batch that some lane may have kept is not sent to that node again.
+
+**The tests** are `a_region_s_only_node_that_fails_every_batch_is_left_out_for_a_while` and `a_batch_is_paid_for_once_if_every_lane_has_a_node_that_keeps_no_certificate`.
+
+**The cost.** Sectors that are drawn meanwhile have two regions, even if the node has recovered. Batches are still paid for repeatedly until it is named.

@@ -41,10 +41,12 @@ pub(super) async fn open_sector(
     reader: &Reader,
     claim: &Claim,
     shunned: Vec<PublicKey>,
+    region_of: Option<PublicKey>,
 ) -> Event {
     let term_windows = network.genesis().profile.term_windows;
-    let action = match !shunned.is_empty() && has_rules_11(network).await {
-        true => Action::OpenSectorAvoiding { term_windows, nodes: shunned },
+    let avoids = !shunned.is_empty() || region_of.is_some();
+    let action = match avoids && has_rules_11(network).await {
+        true => Action::OpenSectorAvoiding { term_windows, nodes: shunned, region_of },
         false => Action::OpenSector { term_windows },
     };
     let sector = match network.submit(action).await {

@@ -337,7 +337,9 @@ impl Driver {
     async fn open_sector(self: Arc<Self>) {
         let (_, claim) = self.tenure.get().expect("it is set before sectors may be opened");
         let shunned = lock(&self.state).planner.shunned();
-        let outcome = calls::open_sector(&self.network, &self.reader, claim, shunned).await;
+        let region_of = lock(&self.state).planner.silent_region();
+        let outcome =
+            calls::open_sector(&self.network, &self.reader, claim, shunned, region_of).await;
         self.tell(outcome.clone());
         if let Event::Opened { sector, nodes, .. } = outcome
             && let Some(regions) = calls::regions(&self.network, &nodes).await

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use super::Driver;
 use crate::batch::{Ciphertext, SavedBatch};
 use crate::metrics::StageTimes;
-use crate::planner::{AttemptId, BatchId, Destination, Event, MaskFailure};
+use crate::planner::{AttemptId, BatchId, Destination, Event, MaskFailure, STORE_TIMEOUT};
 use crate::sealed::find_sealed;
 
 /// The planner acts on a late answer long before this.
@@ -33,8 +33,6 @@ const MASK_PATIENCE: Patience =
 /// How often the planner hears how far a batch has got: at first, and once it has been long on its way.
 const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 const LONG_BATCH_BYTES: usize = 4 << 20;
-/// A node that has stopped is found out sooner, by the planner's probes.
-const KEEP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the attempts in one lane share.
 #[derive(Default)]
@@ -252,9 +250,13 @@ impl Driver {
         }
         let call = KeepReceipt { certificate: certificate.clone(), marks: self.network.marks() };
         let store = async |seat: usize| {
-            match self.network.client().call(&attempt.to.nodes[seat], &call, KEEP_TIMEOUT).await {
+            match self.network.client().call(&attempt.to.nodes[seat], &call, STORE_TIMEOUT).await {
                 // A node that has yet to be upgraded fetches the certificate itself.
-                Ok(Ok(())) | Err(net::Error::Refused(Refusal::UnknownCall)) => true,
+                Ok(Ok(())) | Err(net::Error::Refused(Refusal::UnknownCall)) => {
+                    let stored = Event::Stored { attempt: attempt.id, seat };
+                    lock(&self.state).planner.handle(stored, self.now());
+                    true
+                }
                 Ok(Err(NodeError::Busy)) => false,
                 _ => {
                     self.tell(Event::Unopened { attempt: attempt.id, seat });

@@ -15,6 +15,7 @@ use super::lanes::{Class, Need};
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure};
 use super::nodes::{Offence, Pads};
 use super::sectors::Sectors;
+use super::storing::Storing;
 use super::transfer::{Delivery, Transfer};
 use crate::{Holdup, SaveError};
 
@@ -43,6 +44,7 @@ const SILENT_GRACE: Duration = Duration::from_secs(4);
 /// How often the wait for a batch that no node has signed for may double.
 const MAX_BACKOFF: u32 = 4;
 const RELAY_SLACK: Duration = Duration::from_millis(100);
+const UNSTORED: &str = "a node did not keep a certificate";
 
 pub(super) struct Flights {
     batches: BTreeMap<BatchId, Batch>,
@@ -107,8 +109,8 @@ struct Attempt {
     /// must not count towards that.
     is_relayed: bool,
     relay_after: Duration,
-    /// Whether it has passed its first challenge, and waits only for its nodes to keep the certificate.
-    is_certified: bool,
+    /// Once it has passed its first challenge, and waits only for its nodes to keep the certificate.
+    storing: Option<Storing>,
     phase: Phase,
 }
 
@@ -252,7 +254,11 @@ impl Flights {
             let late = Vec::from_iter(late);
             // A second copy is paid for, so it must avoid the nodes that hold up the first. For one that
             // is still taking the first, it would also halve the speed.
-            let barred = Vec::from_iter(late.iter().flat_map(|it| self.laggards_of(it)));
+            let mut barred = Vec::from_iter(late.iter().flat_map(|it| self.laggards_of(it)));
+            // A copy that is kept gets its receipt with the seal, and so would one more on those nodes.
+            if !batch.history.attempts.is_empty() {
+                barred.extend(cx.sectors.shunned.spoilers());
+            }
             match cx.sectors.pick(batch.shape.need, &self.held_up_lanes(), &barred, cx.now) {
                 Some(to) => {
                     if late.len() >= MAX_HEDGES {
@@ -260,7 +266,7 @@ impl Flights {
                     }
                     self.send(id, to, cx);
                 }
-                None if late.is_empty() => unmet.push(batch.shape.need.pads),
+                None if late.is_empty() && barred.is_empty() => unmet.push(batch.shape.need.pads),
                 None => {}
             }
         }
@@ -288,7 +294,7 @@ impl Flights {
             is_congested,
             is_stalled,
             relay_after,
-            is_certified,
+            storing,
             phase,
             ..
         } in self.attempts.values_mut()
@@ -296,11 +302,18 @@ impl Flights {
             let is_overdue = matches!(phase, Phase::Certifying(_))
                 && *began + self.timings[shape.timing_index()].whole * 2 + RELAY_SLACK <= cx.now;
             let lags = |key| is_overdue && cx.sectors.nodes.laggards.contains(key);
-            *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key) || lags(&it.key));
+            *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key) || lags(&it.key))
+                || storing.as_ref().is_some_and(|it| it.is_late(cx.now));
             match phase {
                 Phase::Abandoned | Phase::Kept => {}
                 _ if to.nodes.iter().any(|it| down.contains(&it.key)) => _ = failed.insert(to.lane),
-                Phase::Certifying(_) if *is_certified => {}
+                Phase::Certifying(_) if let Some(storing) = storing => {
+                    if storing.has_failed(cx.now) && failed.insert(to.lane) {
+                        for seat in storing.awaited_seats() {
+                            cx.blame_for_lane(to, seat, Offence::Stall, UNSTORED);
+                        }
+                    }
+                }
                 // The ledger's clock stands still while the verifiers do, and no lane would do better.
                 // But our reading of it can jump, so our own clock must agree.
                 Phase::Certifying(Moment { time, tick }) => {
@@ -379,7 +392,9 @@ impl Flights {
     fn laggards_of(&self, attempt: &Attempt) -> Vec<PublicKey> {
         let mut in_lane = self.attempts.values().filter(|it| it.to.lane == attempt.to.lane);
         let first = in_lane.find(|it| matches!(it.phase, Phase::Masking(_)));
-        first.into_iter().flat_map(Attempt::unsigned_nodes).collect()
+        let storing = attempt.storing.iter().filter(|_| attempt.is_under_way());
+        let unstored = storing.flat_map(Storing::awaited_seats).map(|it| attempt.to.nodes[it].key);
+        first.into_iter().flat_map(Attempt::unsigned_nodes).chain(unstored).collect()
     }
 
     /// The nodes in use that have been down for `grace`. A probe may be late behind a long batch, so that is allowed for.
@@ -494,27 +509,31 @@ impl Flights {
                 return;
             }
             Err(MaskFailure::Declined(NodeError::NoPad)) => cx.sectors.nodes.found_no_pad(node),
-            Err(failure) => {
-                if failure == MaskFailure::NoAnswer {
-                    cx.sectors.nodes.doubt(node);
-                } else if failure == MaskFailure::Declined(NodeError::Busy) && to.index == 0 {
+            Err(MaskFailure::Declined(NodeError::Busy)) => {
+                if to.index == 0 {
                     cx.sectors.first_batches.declined(*began, cx.now);
                 }
                 cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch");
+            }
+            Err(failure) => {
+                if failure == MaskFailure::NoAnswer {
+                    cx.sectors.nodes.doubt(node);
+                }
+                cx.blame_for_lane(to, seat, Offence::Delay, "a node did not mask a batch");
             }
         }
         self.abandon(lane, cx);
     }
 
     pub(super) fn unopened(&mut self, id: AttemptId, seat: usize, cx: &mut Context) {
-        if let Some(Attempt { to, phase: Phase::Certifying(_), is_certified, .. }) =
+        if let Some(Attempt { to, phase: Phase::Certifying(_), storing, .. }) =
             self.attempts.get(&id)
         {
-            let trouble = match is_certified {
-                true => "a node did not keep a certificate",
-                false => "a node did not answer its first challenge",
+            let trouble = match storing {
+                Some(_) => UNSTORED,
+                None => "a node did not answer its first challenge",
             };
-            cx.blame(to, [seat], Offence::Stall, trouble);
+            cx.blame_for_lane(to, seat, Offence::Stall, trouble);
             self.abandon(to.lane, cx);
         }
     }
@@ -525,10 +544,16 @@ impl Flights {
 
     pub(super) fn certified(&mut self, id: AttemptId, cx: &Context) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        attempt.is_certified = true;
+        attempt.storing = Some(Storing::new(cx.now));
         // The certificate can overtake the nodes' own replies.
         if matches!(attempt.phase, Phase::Masking(_)) {
             attempt.phase = Phase::Certifying(Moment { time: cx.now, tick: cx.tick });
+        }
+    }
+
+    pub(super) fn stored(&mut self, id: AttemptId, seat: usize, now: Duration) {
+        if let Some(Attempt { storing: Some(storing), .. }) = self.attempts.get_mut(&id) {
+            storing.stored(seat, now);
         }
     }
 
@@ -540,7 +565,10 @@ impl Flights {
         };
         if matches!(phase, Phase::Masking(_) | Phase::Certifying(_)) {
             self.gave_up_at = None;
-            to.nodes.iter().for_each(|node| cx.sectors.nodes.forgive(node.key));
+            for node in &to.nodes {
+                cx.sectors.nodes.forgive(node.key);
+                cx.sectors.shunned.saved_a_batch(&node.key);
+            }
             if !is_relayed {
                 observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);
             }
@@ -617,7 +645,7 @@ impl Flights {
             is_closed: false,
             is_relayed: false,
             relay_after,
-            is_certified: false,
+            storing: None,
             phase,
         };
         self.attempts.insert(attempt, sent);
@@ -714,6 +742,12 @@ fn timing_index(class: Class, is_backlog: bool) -> usize {
 }
 
 impl Context<'_> {
+    /// For a node that has spoilt a lane, and is not merely slow or busy.
+    fn blame_for_lane(&mut self, to: &Destination, seat: usize, offence: Offence, trouble: &str) {
+        self.sectors.shunned.spoilt_a_lane(to.nodes[seat].key, self.now);
+        self.blame(to, [seat], offence, trouble);
+    }
+
     fn blame(
         &mut self,
         to: &Destination,

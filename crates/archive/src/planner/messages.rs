@@ -86,8 +86,9 @@ pub struct Destination {
 pub enum Command {
     /// Ask a node for its free pads, and answer with [`Event::Probed`].
     Probe(Peer),
-    /// Open a sector without the [shunned](super::Planner::shunned) nodes if that can be had, and
-    /// answer with [`Event::Opened`] or [`Event::NotOpened`].
+    /// Open a sector without the [shunned](super::Planner::shunned) nodes and the
+    /// [silent region](super::Planner::silent_region) if that can be had, and answer with
+    /// [`Event::Opened`] or [`Event::NotOpened`].
     OpenSector,
     /// Close a sector, however long that takes.
     CloseSector(SectorId),
@@ -152,6 +153,8 @@ pub enum Event {
     Relayed(AttemptId),
     /// The verifiers have answered, and their certificate is on its way to the nodes.
     Certified(AttemptId),
+    /// One node has synced that certificate.
+    Stored { attempt: AttemptId, seat: usize },
     /// The batch has its receipt.
     Saved(AttemptId),
     /// The ledger no longer knows whether it kept the batch.

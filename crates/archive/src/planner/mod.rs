@@ -17,10 +17,13 @@ mod messages;
 mod nodes;
 mod pad_queue;
 mod queue;
+mod redraws;
 mod regions;
 mod sectors;
 mod shares;
 mod shunned;
+mod silent_regions;
+mod storing;
 mod transfer;
 
 use std::time::Duration;
@@ -41,6 +44,7 @@ pub use self::queue::MAX_SLICES;
 use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
 use self::sectors::Sectors;
 use self::shares::Shares;
+pub(crate) use self::storing::STORE_TIMEOUT;
 use super::SaveError;
 use super::directory::FOOTER_BYTES;
 
@@ -198,12 +202,11 @@ impl Planner {
             Event::Probed { node, free_pads } => cx.sectors.probed(node, free_pads, now),
             Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
             Event::Opened { sector, nodes, seal } => {
-                nodes.iter().for_each(|node| cx.sectors.shunned.drawn(node, now));
+                let were_named = nodes.each_ref().map(|node| cx.sectors.shunned.drawn(node, now));
+                cx.sectors.redraws.drawn(were_named.contains(&true));
                 cx.sectors.opened(sector, *nodes, seal);
             }
-            Event::Located { sector, regions } => {
-                cx.sectors.open.entry(sector).and_modify(|it| it.regions = regions);
-            }
+            Event::Located { sector, regions } => cx.sectors.located(sector, regions, now),
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
             Event::Reviewed { sector, is_proved } => {
                 cx.sectors.open.entry(sector).and_modify(|it| it.is_proved = is_proved);
@@ -218,6 +221,7 @@ impl Planner {
             Event::Unopened { attempt, seat } => flights.unopened(attempt, seat, cx),
             Event::Relayed(attempt) => flights.relayed(attempt),
             Event::Certified(attempt) => flights.certified(attempt, cx),
+            Event::Stored { attempt, seat } => flights.stored(attempt, seat, now),
             Event::Saved(attempt) => flights.saved(attempt, cx),
             Event::Forgotten(attempt) => flights.forgotten(attempt, cx),
         }
@@ -258,6 +262,7 @@ impl Planner {
         self.commands.extend(std::iter::from_fn(|| self.sectors.begin_lane(waiting, now)));
 
         if !unmet.is_empty() {
+            self.sectors.redraws.note_upload();
             self.pad_queue.note_waiting_upload(now);
         }
         self.ask_for_pads(now);
@@ -278,6 +283,7 @@ impl Planner {
 
     /// Why a new upload would be refused, if that is known already.
     pub fn refusal(&mut self, is_patient: bool, now: Duration) -> Option<SaveError> {
+        self.sectors.redraws.note_upload();
         let is_busy = self.has_no_pads(now) && !is_patient;
         if is_busy {
             self.pad_queue.note_waiting_upload(now);
@@ -292,6 +298,11 @@ impl Planner {
     /// The nodes that new sectors should leave out.
     pub fn shunned(&self) -> Vec<PublicKey> {
         self.sectors.shunned.nodes().map(|node| node.key).collect()
+    }
+
+    /// A node whose whole region they should leave out.
+    pub fn silent_region(&self) -> Option<PublicKey> {
+        self.sectors.silent_regions.nodes().next().map(|node| node.key)
     }
 
     /// Whether an upload would succeed now.

@@ -8,8 +8,10 @@ use protocol::{Credits, Peer, Profile, PublicKey, REPLICAS, SectorId};
 use super::backoff::Backoff;
 use super::lanes::Lane;
 use super::nodes::{Nodes, Pads};
+use super::redraws::Redraws;
 use super::regions::MAX_SECTORS_TO_SEARCH;
-use super::shunned::Shunned;
+use super::shunned::{Patience, Shunned};
+use super::silent_regions::SilentRegions;
 use crate::SaveError;
 
 /// How many sectors to keep ready for a new segment, and one more for each that is busy.
@@ -32,6 +34,8 @@ const MAX_CUT_SHORT: u32 = 2;
 pub(super) struct Sectors {
     pub(super) nodes: Nodes,
     pub(super) shunned: Shunned,
+    pub(super) silent_regions: SilentRegions,
+    pub(super) redraws: Redraws,
     pub(super) open: BTreeMap<SectorId, Sector>,
     pub(super) first_batches: Backoff,
     opening: usize,
@@ -64,11 +68,19 @@ pub(super) struct Sector {
     pub(super) cut_short: u32,
 }
 
+impl Sector {
+    fn useless_nodes(&self, shunned: &Shunned) -> usize {
+        self.nodes.iter().filter(|node| shunned.is_useless(&node.key)).count()
+    }
+}
+
 impl Sectors {
     pub(super) fn new(profile: &Profile, shared_pages: u32) -> Self {
         Self {
             nodes: Nodes::new(profile.window()),
-            shunned: Shunned::new(profile),
+            shunned: Shunned::new(Patience::new(profile)),
+            silent_regions: SilentRegions::new(Patience::new(profile)),
+            redraws: Redraws::default(),
             open: BTreeMap::new(),
             first_batches: Backoff::default(),
             opening: 0,
@@ -89,7 +101,8 @@ impl Sectors {
 
     pub(super) fn begin_probes(&mut self, now: Duration) -> Vec<Peer> {
         let in_use = self.open.values().flat_map(|sector| &sector.nodes);
-        self.nodes.begin_probes(self.shunned.nodes().chain(in_use), now)
+        let left_out = self.shunned.nodes().chain(self.silent_regions.nodes());
+        self.nodes.begin_probes(left_out.chain(in_use), now)
     }
 
     pub(super) fn probed(
@@ -98,16 +111,26 @@ impl Sectors {
         free_pads: Option<Vec<(seal::Params, u32)>>,
         now: Duration,
     ) {
-        let has_pads = free_pads.as_ref().map(|all| all.iter().any(|(_, count)| *count > 0));
+        let has_free = free_pads.as_ref().map(|all| all.iter().any(|(_, count)| *count > 0));
+        let has_pads = has_free.map(|has_free| has_free || self.have_a_pad_of(node));
         self.shunned.probed(node, has_pads, now);
+        match free_pads {
+            Some(_) => self.silent_regions.answered(node, now),
+            None => self.silent_regions.unanswered(node, now),
+        }
         self.nodes.probed(node, free_pads, now);
+    }
+
+    fn have_a_pad_of(&self, node: PublicKey) -> bool {
+        self.open.values().any(|sector| {
+            matches!(sector.lane, Lane::Unused { .. } | Lane::Filling { .. })
+                && sector.nodes.iter().any(|it| it.key == node)
+        })
     }
 
     /// Whether every sector has a node that has long been of no use, and two that have not.
     pub(super) fn are_all_useless(&self) -> bool {
-        let useless =
-            |it: &Sector| it.nodes.iter().filter(|it| self.shunned.is_useless(&it.key)).count();
-        self.open.values().all(|sector| useless(sector) == 1)
+        self.open.values().all(|sector| sector.useless_nodes(&self.shunned) == 1)
     }
 
     /// Why nothing can be saved until something changes outside the gateway.
@@ -157,27 +180,46 @@ impl Sectors {
         let is_crowded = self.open.len() - self.busy() >= self.most_idle();
         // Most nodes may really be down. Then nothing changes until sectors are drawn again, which
         // is worth their fees once a window.
-        let is_stuck = is_crowded
-            && (self.are_all_useless()
-                || self.open.values().all(|it| self.nodes.any_is_down(&it.nodes, now)));
+        let is_stuck =
+            is_crowded && self.open.values().all(|it| self.nodes.any_is_down(&it.nodes, now));
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
         let has_waited = self.stuck_since.take_if(|since| *since + self.profile.window() <= now);
         let drops_down = has_waited.is_some()
             || ((is_crowded || self.too_few_nodes) && self.nodes.most_are_up(now));
-        let is_spent = |_: &SectorId, sector: &mut Sector| {
+        // If all three nodes are useless, the cause is likely to be common to any others.
+        let is_handicapped = |it: &Sector| (1..REPLICAS).contains(&it.useless_nodes(&self.shunned));
+        let candidates = self.open.iter().filter(|(_, it)| {
+            is_crowded
+                && matches!(it.lane, Lane::None { .. } | Lane::Unused { .. })
+                && is_handicapped(it)
+        });
+        // An older one may have our place in the ledger's queue for pads.
+        let makes_way = candidates.map(|(id, it)| (it.segments == 0, *id)).max().map(|it| it.1);
+        let makes_way = makes_way.filter(|_| self.redraws.begin(self.profile.window(), now));
+        let is_spent = |id: &SectorId, sector: &mut Sector| {
             let is_idle = matches!(sector.lane, Lane::None { .. });
+            let is_unused = matches!(sector.lane, Lane::Unused { .. });
             let is_dead = drops_down
-                && (is_idle || matches!(sector.lane, Lane::Unused { .. }))
+                && (is_idle || is_unused)
                 && sector.segments == 0
-                && self.nodes.any_is_down(&sector.nodes, now);
+                && self.nodes.any_is_down(&sector.nodes, now)
+                && !(self.redraws.are_futile() && is_handicapped(sector));
+            // Its lane pays rent, and has pads of nodes that other sectors could use.
+            let is_out_of_reach = is_unused
+                && sector.nodes.iter().any(|node| self.shunned.is_silent(&node.key))
+                && sector.nodes.chunks(1).any(|node| self.nodes.are_up(node, now));
             // Pads of a replaced seal do not come back, and the sector would keep a useful one out.
             let is_outdated = is_idle
                 && sector.seal != self.current_seal
                 && self.nodes.have(&sector.nodes, &self.current_seal, Pads::Any);
-            let is_useless = has_waited.is_some()
-                && is_idle
-                && sector.nodes.iter().any(|node| self.shunned.is_useless(&node.key));
-            is_dead || is_useless || is_outdated || (is_idle && sector.cut_short >= MAX_CUT_SHORT)
+            let is_useless =
+                has_waited.is_some() && is_idle && sector.useless_nodes(&self.shunned) == REPLICAS;
+            makes_way == Some(*id)
+                || is_dead
+                || is_out_of_reach
+                || is_useless
+                || is_outdated
+                || (is_idle && sector.cut_short >= MAX_CUT_SHORT)
         };
         self.open.extract_if(.., is_spent).map(|(id, _)| id).collect()
     }
@@ -233,6 +275,14 @@ impl Sectors {
                 cut_short: 0,
             },
         );
+    }
+
+    pub(super) fn located(&mut self, id: SectorId, regions: Vec<String>, now: Duration) {
+        let Some(sector) = self.open.get_mut(&id) else { return };
+        for (node, region) in sector.nodes.iter().zip(&regions) {
+            self.silent_regions.drawn(node, region, now);
+        }
+        sector.regions = regions;
     }
 
     pub(super) fn not_opened(&mut self, too_few_nodes: bool, now: Duration) {

@@ -3,6 +3,9 @@
 //! Verifiers may reach a node that we cannot. If it is alone in its region, it is in every new sector
 //! until we ask for sectors without it. That can cost those their third region, so we ask late, and
 //! go on probing the node in order to stop at once.
+//!
+//! A node may also answer every probe and fail every batch. Only another batch can show that it has
+//! recovered, so it is left out for a time that grows with that for which it has failed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,12 +19,27 @@ const SILENT_DEADLINES: u32 = 3;
 const LEAST_TIME_WITHOUT_PADS: Duration = Duration::from_secs(60);
 /// A node that has not been probed for this long may have been well meanwhile.
 const MEMORY: Duration = Duration::from_secs(15);
+/// A node is useless once it has spoilt so many lanes in a row, over as long as it may be silent.
+const SPOILT_LANES: u32 = 3;
+/// It stays so for this many times as long as that took.
+const PENALTY_FACTOR: u32 = 4;
 
 pub(super) struct Shunned {
     failing: BTreeMap<PublicKey, Failing>,
-    longest_silence: Duration,
+    spoilers: BTreeMap<PublicKey, Spoiler>,
+    /// The useless nodes that have been drawn, with the time at which we stop naming each.
+    named: BTreeMap<PublicKey, (Peer, Duration)>,
+    /// When the latest probe of any node ended.
+    probed: Duration,
+    patience: Patience,
+}
+
+/// How long a node may be of no use, before an outage or an overload no longer explains it.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    pub(super) silence: Duration,
     /// After this long a shunned node is also drawn again, since it may have a new address.
-    longest_without_pads: Duration,
+    pub(super) without_pads: Duration,
 }
 
 /// A node whose probes have shown no free pad.
@@ -29,54 +47,94 @@ struct Failing {
     since: Duration,
     silent_since: Option<Duration>,
     probed: Duration,
-    /// With the time at which that ends.
-    shunned: Option<(Peer, Duration)>,
+}
+
+/// A node that has spoilt lanes since it last helped to save a batch.
+struct Spoiler {
+    lanes: u32,
+    first: Duration,
+    last: Duration,
+}
+
+impl Patience {
+    pub(super) fn new(profile: &Profile) -> Self {
+        Self {
+            silence: LEAST_SILENCE.max(profile.deadline() * SILENT_DEADLINES),
+            without_pads: LEAST_TIME_WITHOUT_PADS.max(2 * profile.window()),
+        }
+    }
 }
 
 impl Shunned {
-    pub(super) fn new(profile: &Profile) -> Self {
-        Self {
-            failing: BTreeMap::new(),
-            longest_silence: LEAST_SILENCE.max(profile.deadline() * SILENT_DEADLINES),
-            longest_without_pads: LEAST_TIME_WITHOUT_PADS.max(2 * profile.window()),
-        }
+    pub(super) fn new(patience: Patience) -> Self {
+        let (failing, spoilers, named, probed) = Default::default();
+        Self { failing, spoilers, named, probed, patience }
     }
 
     /// `has_pads` is `None` if the node did not answer.
     pub(super) fn probed(&mut self, key: PublicKey, has_pads: Option<bool>, now: Duration) {
-        self.failing.retain(|_, node| {
-            node.shunned.take_if(|(_, until)| *until <= now);
-            now < node.probed + MEMORY
-        });
+        self.probed = now;
+        self.failing.retain(|_, node| now < node.probed + MEMORY);
+        self.spoilers.retain(|_, node| now < node.last + 2 * self.patience.without_pads);
+        self.named.retain(|_, (_, until)| now < *until);
         if has_pads == Some(true) {
             self.failing.remove(&key);
-            return;
+        } else {
+            let new = Failing { since: now, silent_since: None, probed: now };
+            let node = self.failing.entry(key).or_insert(new);
+            node.probed = now;
+            node.silent_since = has_pads.is_none().then(|| node.silent_since.unwrap_or(now));
         }
-        let new = Failing { since: now, silent_since: None, probed: now, shunned: None };
-        let node = self.failing.entry(key).or_insert(new);
-        node.probed = now;
-        node.silent_since = has_pads.is_none().then(|| node.silent_since.unwrap_or(now));
+        if !self.is_useless(&key) {
+            self.named.remove(&key);
+        }
+    }
+
+    pub(super) fn spoilt_a_lane(&mut self, key: PublicKey, now: Duration) {
+        let node = self.spoilers.entry(key).or_insert(Spoiler { lanes: 0, first: now, last: now });
+        (node.lanes, node.last) = (node.lanes.saturating_add(1), now);
+    }
+
+    pub(super) fn saved_a_batch(&mut self, key: &PublicKey) {
+        self.spoilers.remove(key);
     }
 
     /// Whether a node has been of no use for longer than an outage or an overload explains.
     pub(super) fn is_useless(&self, key: &PublicKey) -> bool {
+        let lacks_pads = |node: &Failing| node.since + self.patience.without_pads <= node.probed;
+        self.failing.get(key).is_some_and(lacks_pads) || self.is_silent(key) || self.spoils(key)
+    }
+
+    /// Whether it is useless because it does not answer.
+    pub(super) fn is_silent(&self, key: &PublicKey) -> bool {
         self.failing.get(key).is_some_and(|node| {
-            node.since + self.longest_without_pads <= node.probed
-                || node.silent_since.is_some_and(|at| at + self.longest_silence <= node.probed)
+            node.silent_since.is_some_and(|at| at + self.patience.silence <= node.probed)
         })
     }
 
-    /// Notes that the ledger has put a new sector on this node.
-    pub(super) fn drawn(&mut self, peer: &Peer, now: Duration) {
-        if self.is_useless(&peer.key) {
-            let shunned = Some((peer.clone(), now + self.longest_without_pads));
-            self.failing.entry(peer.key).and_modify(|node| node.shunned = shunned);
-        }
+    /// The nodes that are useless because they spoil every lane.
+    pub(super) fn spoilers(&self) -> impl Iterator<Item = PublicKey> {
+        self.spoilers.keys().copied().filter(|key| self.spoils(key))
+    }
+
+    fn spoils(&self, key: &PublicKey) -> bool {
+        self.spoilers.get(key).is_some_and(|&Spoiler { lanes, first, last }| {
+            let penalty = ((last - first) * PENALTY_FACTOR).min(self.patience.without_pads);
+            lanes >= SPOILT_LANES
+                && first + self.patience.silence <= last
+                && self.probed < last + penalty
+        })
+    }
+
+    /// Notes that the ledger has put a new sector on this node, and says whether it was named already.
+    pub(super) fn drawn(&mut self, peer: &Peer, now: Duration) -> bool {
+        let until = now + self.patience.without_pads;
+        self.is_useless(&peer.key) && self.named.insert(peer.key, (peer.clone(), until)).is_some()
     }
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = &Peer> {
-        let shunned = self.failing.values().filter_map(|node| Some(&node.shunned.as_ref()?.0));
-        shunned.filter(|peer| self.is_useless(&peer.key)).take(MAX_AVOIDED_NODES)
+        let named = self.named.values().map(|(peer, _)| peer);
+        named.filter(|peer| self.is_useless(&peer.key)).take(MAX_AVOIDED_NODES)
     }
 }
 

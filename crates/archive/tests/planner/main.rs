@@ -7,6 +7,7 @@ mod large;
 mod links;
 mod network;
 mod one_lane;
+mod placement;
 
 use std::ops::Range;
 use std::time::Duration;
