@@ -1,7 +1,21 @@
-# A lane whose nodes are all away stops every upload
+# A lane whose nodes were all away stopped every upload
 
-**Open. Found by** an independent tester, a model, who killed everything and kept three of ten nodes away. They held only an unused lane. Every put got 503 for the 50 s that the tester waited, and `status` warned of nothing. Release 0.2.0 resumes in 5 s.
+**Found by** an independent tester, a model, who killed everything and kept three of ten nodes away. They held only an unused lane. Every put got 503 for the 50 s that the tester waited, and `status` warned of nothing. Release 0.2.0 resumes in 5 s.
 
-**The cause.** [A verifier that has restarted withholds a lane's tip](bug-late-witness-of-a-lane.md) until one of its nodes answers, and a gateway's takeover waits for every lane. We keep that fix, since it prevents a loss. The takeover could treat such a lane as an unread sector.
+**The cause.** [A verifier that has restarted withholds a lane's tip](bug-late-witness-of-a-lane.md) until one of its nodes answers, and a starting gateway waited for every lane to close.
 
-There is no test yet.
+**The fix.** The verifiers are as strict as before. A gateway waits 10 s for a lane, and then goes on without it.
+
+- A catalogue that is known to be intact has every acknowledged write. It leaves its last run to the job that settles dead peers, so only that run's unanswered writes stay in flight.
+- Any other catalogue takes the sector for [unread](rebuilding-with-gaps.md), including the segment that the lane may have begun.
+- An entry whose piece is not found is not dropped while such a lane may hold the piece, and `lost_sectors` gives no such lane up.
+- `status` names the lane's sector and nodes.
+
+We rejected letting the lane's owner vouch in place of its nodes. A gateway is often put back from the same snapshot as the verifiers, and the loss would return.
+
+**The tests** are `uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_stay_away` and those in `crates/objects/tests/store/unclosed.rs`.
+
+**The cost.** Such a start takes 10 s longer. Until the lane closes, a key with an unanswered write gives conditional writes 409, and a request that waits for the writes in flight under its prefix is refused.
+
+**What remains.** A catalogue is not known to be intact after its machine has rebooted, or if several gateways share it. Its gateway then waits as for any unread sector, by default until the network would repair one, and goes into service incomplete until a node returns or all three are evicted.
+Nothing in reach tells that case from one in which the catalogue and the verifiers were put back to just before a receipt.

@@ -37,14 +37,19 @@ pub enum RecoverError {
          nodes, or live nodes of three operators with room for a copy"
     )]
     IntactButUncertified(SectorId),
+    #[error(
+        "sector {0} has a lane that has not closed, and so may have more batches. Start one of its \
+         nodes, or have all three evicted if they are gone for good"
+    )]
+    Unclosed(SectorId),
     #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
     Scratch(String),
 }
 
 impl RecoverError {
-    /// Whether the bytes were read, so that nothing is lost.
+    /// Whether nothing is known to be lost: the bytes were read, or their lane has yet to close.
     pub fn is_intact(&self) -> bool {
-        matches!(self, Self::IntactButUncertified(_))
+        matches!(self, Self::IntactButUncertified(_) | Self::Unclosed(_))
     }
 
     /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
@@ -112,6 +117,13 @@ impl Recovery {
             recorded: Box::new(move |batch, versions| recorded(batch, versions).boxed()),
             ..self
         }
+    }
+
+    /// Names sectors that the ledger has been told to close. One that is still open may have receipts
+    /// that the ledger lacks, so it counts as unreadable.
+    pub fn closing(mut self, sectors: impl IntoIterator<Item = SectorId>) -> Self {
+        self.survey.closing.extend(sectors);
+        self
     }
 
     /// Has it save a batch again in a fresh lane, if nobody has a certificate for it.

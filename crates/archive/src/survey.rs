@@ -37,6 +37,7 @@ pub(crate) struct Survey {
     /// The stranded batches that only their headers show to be saved.
     without_certificates: Mutex<HashSet<((SectorId, u32), Batch)>>,
     lost: BTreeSet<SectorId>,
+    pub(crate) closing: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
     /// batch filled it, since such a batch has the segment's root as its hash.
@@ -123,6 +124,7 @@ impl Survey {
             saved_again: Mutex::default(),
             without_certificates: Mutex::default(),
             lost,
+            closing: BTreeSet::new(),
             looks: Mutex::default(),
             index: BatchIndex::default(),
             rest: Default::default(),
@@ -223,7 +225,9 @@ impl Survey {
         };
         let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
         failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
-        failures.retain(|(id, error)| error.is_general() || !self.lost.contains(id));
+        failures.retain(|(id, error)| {
+            error.is_general() || error.is_intact() || !self.lost.contains(id)
+        });
         failures.pop().map(|(_, error)| error)
     }
 
@@ -256,6 +260,9 @@ impl Survey {
         let (network, question) = (&self.archive.0.network, Locate(id));
         let info = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
         let info = info.ok_or(ReadError::Gone(id))?;
+        if info.open && self.closing.contains(&id) {
+            return Err(RecoverError::Unclosed(id));
+        }
         let sealed = match info.sealed_segments {
             0 => None,
             count => Some(self.archive.sealed_prefix(id, count).await?),
@@ -401,11 +408,6 @@ impl Survey {
 impl Found {
     fn all_in(sector: &Arc<Listing>) -> impl Iterator<Item = Self> {
         (0..sector.batches.len() as u32).map(|index| Self { sector: sector.clone(), index })
-    }
-
-    /// Whether its sector may get more.
-    pub fn is_open(&self) -> bool {
-        self.sector.is_open
     }
 
     /// The batches that have been seen in it. Any of them may have a duplicate elsewhere.

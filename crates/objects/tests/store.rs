@@ -10,6 +10,8 @@ mod duplicates;
 mod renewals;
 #[path = "store/seals.rs"]
 mod seals;
+#[path = "store/unclosed.rs"]
+mod unclosed;
 #[path = "store/unread.rs"]
 mod unread;
 #[path = "store/uploads.rs"]

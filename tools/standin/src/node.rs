@@ -110,6 +110,7 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
 }
 
 async fn keep_receipt(party: Party, _: PublicKey, call: KeepReceipt) -> Result<(), NodeError> {
+    party.when(|world| (!world.withholds_receipts).then_some(())).await;
     if party.conduct().await == Conduct::Forgetful {
         return Err(NodeError::Disk);
     }

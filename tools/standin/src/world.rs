@@ -53,6 +53,10 @@ pub struct World {
     pub failing: BTreeSet<SectorId>,
     /// Sectors whose segments the ledger knows to be lost, and no node serves.
     pub lost: BTreeSet<SectorId>,
+    /// Sectors that stay open, because the verifiers give no tips in their lanes.
+    pub(crate) held_back: BTreeSet<SectorId>,
+    /// While it does, no node says whether it has kept a certificate.
+    pub withholds_receipts: bool,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// Every account has this much.
@@ -126,6 +130,8 @@ impl World {
             unrenewable: BTreeSet::new(),
             failing: BTreeSet::new(),
             lost: BTreeSet::new(),
+            held_back: BTreeSet::new(),
+            withholds_receipts: false,
             inquiries: 0,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
@@ -151,6 +157,14 @@ impl World {
             lease: None,
             profile: genesis.profile.clone(),
         }
+    }
+
+    /// Takes a sector's batches off the ledger, as if they were in a lane that cannot close.
+    pub fn hold_back(&mut self, id: SectorId) {
+        let (segments, batches, roots) = Default::default();
+        let sector = Sector { open: true, segments, batches, roots, ..self.sectors[&id].clone() };
+        self.sectors.insert(id, sector);
+        self.held_back.insert(id);
     }
 
     /// Every saved segment.
@@ -233,6 +247,7 @@ impl World {
             Action::OpenSector { term_windows } => return self.open(author, *term_windows),
             &Action::OpenLane { lane, .. } => return self.open_lane(lane),
             &Action::Freeze(lane) => self.close_lane(lane),
+            Action::CloseSector(id) if self.held_back.contains(id) => {}
             Action::CloseSector(id) => {
                 self.sectors.get_mut(id).ok_or(Rejection::NotFound)?.open = false;
             }

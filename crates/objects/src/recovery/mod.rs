@@ -6,11 +6,12 @@
 //! several gateways dies, another does the same for that one's sectors alone.
 //!
 //! What cannot be read at a start is kept as [`Gap`]s, which are retried while the gateways serve.
+//! So is a sector whose lane does not close, unless the catalogue is known to be intact.
 
 mod doubts;
 mod read_back;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -41,6 +42,8 @@ const QUESTIONS_AT_ONCE: usize = 32;
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// If its predecessors take longer than this to outwait, a gateway opens for reads meanwhile.
 const USUAL_WAIT: Duration = Duration::from_secs(6);
+/// A lane closes in moments, unless the verifiers have restarted and wait for one of its nodes.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What the ledger has of ours beyond a bookmark.
 struct Survey {
@@ -102,14 +105,25 @@ impl Recovery {
 
     /// Settles every write that was ever begun under our key, except those in segments that cannot
     /// be read, which leave the catalogue incomplete. No other run may be level.
-    async fn settle_all(&self, retired: Vec<RunId>, is_intact: bool) -> Result<(), CatchUpError> {
+    async fn settle_all(
+        &self,
+        mut retired: Vec<RunId>,
+        is_intact: bool,
+    ) -> Result<(), CatchUpError> {
         // A listing that is a moment old could hide a sector with receipts in it.
-        let survey = self.close_all(Committee::quorum, |all| all).await?;
+        let mut survey = self.close_all(Committee::quorum, |all| all).await?;
         let statement = self.note_missed_entries(&survey, is_intact).await?;
         self.doubt_by_serials(&statement).await?;
         self.catalogue.restore_usage(statement).await?;
+        if is_intact && survey.unclosed().next().is_some() {
+            // All that these runs acknowledged is recorded, so they can be settled as dead peers are.
+            let theirs = self.sectors_of(&std::mem::take(&mut retired)).await?;
+            survey.sectors.retain(|sector| !theirs.contains_key(&sector.id));
+            survey.progress.held.retain(|sector, _| !theirs.contains_key(sector));
+        }
         let quiet = self.catalogue.quiet_sectors().await?;
-        let own = Vec::from_iter(survey.sectors.iter().filter(|it| quiet.contains(&it.id)));
+        let own = survey.sectors.iter().filter(|it| !it.open && quiet.contains(&it.id));
+        let own = Vec::from_iter(own);
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
@@ -155,15 +169,14 @@ impl Recovery {
     /// acknowledged is recorded already, so a sector that cannot be read makes no answer stale. It
     /// only keeps its run's unacknowledged writes in flight.
     async fn settle(&self, mut retired: Vec<RunId>) -> Result<(), CatchUpError> {
-        let mut theirs = self.catalogue.claimed_sectors().await?;
-        theirs.retain(|_, run| retired.contains(run));
+        let theirs = self.sectors_of(&retired).await?;
         let survey = self.close_all(Committee::one_honest, |_| theirs.keys().copied().collect());
         let mut survey = survey.await?;
         // The bookmark has no place for a sector that the listing was too old to show.
         if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
             return Err(NoAnswer::Timeout.into());
         }
-        self.until_ledger_has_our_receipts().await?;
+        self.until_ledger_has_our_receipts(&survey).await?;
         let unreadable = Mutex::new(Vec::new());
         let note = |gap: Gap, Attempt { unread, .. }| {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
@@ -181,9 +194,16 @@ impl Recovery {
         if unreadable.is_empty() { Ok(()) } else { Err(CatchUpError::Unreadable(unreadable.len())) }
     }
 
+    async fn sectors_of(&self, runs: &[RunId]) -> Result<BTreeMap<SectorId, RunId>, CatchUpError> {
+        let mut claimed = self.catalogue.claimed_sectors().await?;
+        claimed.retain(|_, run| runs.contains(run));
+        Ok(claimed)
+    }
+
     /// An entry may share a piece that is in a living gateway's lane, where receipts run ahead of the
-    /// ledger. If the ledger lacked that piece, the entry would seem to be no file.
-    async fn until_ledger_has_our_receipts(&self) -> Result<(), CatchUpError> {
+    /// ledger. If the ledger lacked that piece, the entry would seem to be no file. Those of the survey's
+    /// lanes that do not close need no wait, since they count as unreadable.
+    async fn until_ledger_has_our_receipts(&self, survey: &Survey) -> Result<(), CatchUpError> {
         let wait = |(sector, placed)| async move {
             let wait = async {
                 while self.ledger_lacks(sector, placed).await? {
@@ -193,8 +213,9 @@ impl Recovery {
             };
             timeout(ASK_TIMEOUT, wait).await.unwrap_or(Err(NoAnswer::Timeout))
         };
-        let latest = stream::iter(self.catalogue.latest_batches().await?);
-        Ok(latest.map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, wait).await?)
+        let mut latest = self.catalogue.latest_batches().await?;
+        latest.retain(|(sector, _)| survey.unclosed().all(|it| it != *sector));
+        Ok(stream::iter(latest).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, wait).await?)
     }
 
     /// Once a quorum has a batch, so has every later one. A lane that has closed lacks none.
@@ -255,15 +276,17 @@ impl Recovery {
         Ok(Survey { since, progress: Progress { listed, next, held }, sectors })
     }
 
-    /// Closes the chosen sectors, so that no write can land in them later.
+    /// Closes the chosen sectors, so that no write can land in them later. Any that the survey shows
+    /// as open has a frozen lane, which has been waited for in vain.
     async fn close_all(
         &self,
         witnesses: fn(&Committee) -> usize,
         choose: impl Fn(Vec<SectorId>) -> Vec<SectorId>,
     ) -> Result<Survey, CatchUpError> {
+        let stuck = &Mutex::new(BTreeSet::new());
         loop {
             let survey = self.survey(witnesses, &choose).await?;
-            let open: Vec<_> = survey.sectors.iter().filter(|it| it.open).map(|it| it.id).collect();
+            let open = Vec::from_iter(survey.unclosed().filter(|id| !lock(stuck).contains(id)));
             if open.is_empty() {
                 return Ok(survey);
             }
@@ -275,7 +298,14 @@ impl Recovery {
                 // It stays open until its lane has closed, with every batch that has a receipt.
                 let is_closed =
                     |found: &Option<SectorInfo>| found.as_ref().is_none_or(|it| !it.open);
-                self.network.ask_for_recent(&Locate(id), ASK_TIMEOUT, is_closed).await?;
+                if self
+                    .network
+                    .ask_for_recent(&Locate(id), CLOSING_PATIENCE, is_closed)
+                    .await
+                    .is_err()
+                {
+                    lock(stuck).insert(id);
+                }
                 Ok(())
             };
             stream::iter(open).map(Ok).try_for_each_concurrent(QUESTIONS_AT_ONCE, close).await?;
@@ -435,12 +465,16 @@ impl Recovery {
 }
 
 impl Survey {
-    /// The segments that lie beyond the bookmark.
+    fn unclosed(&self) -> impl Iterator<Item = SectorId> {
+        self.sectors.iter().filter(|it| it.open).map(|it| it.id)
+    }
+
+    /// The segments that lie beyond the bookmark. An unclosed lane may have begun one more.
     fn gaps(&self) -> Vec<Gap> {
         // A write that the catalogue has not heard of began after its bookmark.
         let floor = self.since.floor();
         let gap = |sector: &SectorInfo| {
-            let segments = self.since.held_of(sector.id)?..sector.segments;
+            let segments = self.since.held_of(sector.id)?..sector.segments + u32::from(sector.open);
             (!segments.is_empty()).then_some(Gap {
                 sector: sector.id,
                 segments,

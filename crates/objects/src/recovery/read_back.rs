@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
 use catalogue::{Catalogue, Gap};
-use client::NoAnswer;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use protocol::SectorId;
 use tokio::sync::Semaphore;
@@ -60,6 +59,7 @@ impl<'a> ReadBack<'a> {
             async move { catalogue.recorded_from(batch, versions).await.unwrap_or_default() }
         };
         let recovery = archive::Recovery::new(archive, lost_sectors, floors)
+            .closing(gaps.iter().map(|gap| gap.sector))
             .saving_again(open_sectors)
             .skipping(recorded);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
@@ -73,10 +73,6 @@ impl<'a> ReadBack<'a> {
 
     async fn read_gap(&self, gap: &Gap) -> Result<Attempt, Interrupted> {
         let failures = match self.recovery.segments(gap.sector).await {
-            // A sector with a gap was closed, so these verifiers are behind.
-            Ok(segments) if segments.iter().any(Found::is_open) => {
-                return Err(Interrupted::Network(NoAnswer::Timeout.into()));
-            }
             Ok(segments) if segments.is_empty() => {
                 return Ok(Attempt { has_ended: true, ..Attempt::default() });
             }

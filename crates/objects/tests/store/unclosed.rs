@@ -1,0 +1,82 @@
+//! A gateway that starts while one of its earlier lanes cannot close.
+
+use catalogue::Witness;
+use tokio::time::timeout;
+
+use super::renewals::{claim_of, until};
+use super::*;
+
+static BYTES: [u8; standin::SEGMENT_BYTES] = [7; _];
+
+async fn starts<T>(run: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), run).await.expect("one lane holds up the gateway")
+}
+
+/// Has a sector's lane stay unclosed, with none of its batches on the ledger. Gives the sector as it
+/// will be once that has closed.
+fn hold_back(standin: &StandIn, id: SectorId) -> standin::Sector {
+    let mut closed = standin.world.borrow().sectors[&id].clone();
+    closed.open = false;
+    standin.change(|world| world.hold_back(id));
+    closed
+}
+
+#[tokio::test]
+async fn an_unclosed_lane_holds_up_only_the_writes_that_an_intact_catalogue_had_in_flight() {
+    let (standin, folder) = start(6).await;
+    let (home, owner) = (folder.path().join("gateway"), folder.path().display().to_string());
+    run_witnessed(&standin, options_in(&home), Witness::of(&owner), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "old", fixtures::file(), Some(b"old")).await;
+        let before = standin.world.borrow().batches().count();
+        standin.change(|world| world.withholds_receipts = true);
+        tokio::select! {
+            () = write(store, "unanswered", fixtures::file(), Some(&BYTES)) => unreachable!(),
+            () = standin.until(|world| world.batches().count() >= before + 2) => {}
+        }
+    })
+    .await;
+    standin.change(|world| world.withholds_receipts = false);
+    let has_the_piece =
+        |it: &standin::Sector| it.batches.concat().iter().any(|it| it.size_bytes() == BYTES.len());
+    let piece = *standin.world.borrow().sectors.iter().find(|it| has_the_piece(it.1)).unwrap().0;
+    let closed = hold_back(&standin, piece);
+
+    starts(run_witnessed(&standin, options_in(&home), Witness::of(&owner), async |store| {
+        write(store, "new", fixtures::file(), Some(b"new")).await;
+        assert_eq!(store.reads.incomplete(), None);
+        let found = contents(store, &["old", "new", "unanswered"]).await.0;
+        assert_eq!(found, [Some(b"old".to_vec()), Some(b"new".to_vec()), None]);
+
+        standin.change(|world| _ = world.sectors.insert(piece, closed));
+        let is_whole = async || contents(store, &["unanswered"]).await.0 == [Some(BYTES.to_vec())];
+        until("the write that the lane kept is recorded", is_whole).await;
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_rebuild_takes_an_unclosed_lane_for_unread_and_finds_its_files_once_it_closes() {
+    let (standin, folder) = start(6).await;
+    let claim = run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(&BYTES)).await;
+        claim_of(store, "file").await
+    })
+    .await;
+    let piece = claim.pieces[0].place.sector;
+    assert_ne!(piece, claim.record.place.sector);
+    let closed = hold_back(&standin, piece);
+
+    let options = options_in(&folder.path().join("second"));
+    // Nothing shows yet that the sector is lost, whatever the operator says.
+    let hasty = Options { serve_incomplete_after_s: Some(0), lost_sectors: vec![piece], ..options };
+    starts(run_with(&standin, hasty, async |store| {
+        assert!(store.reads.incomplete().is_some(), "a saved file would be called absent");
+        write(store, "new", fixtures::file(), Some(b"new")).await;
+        standin.change(|world| _ = world.sectors.insert(piece, closed));
+        until("the gap closes", async || store.reads.incomplete().is_none()).await;
+        assert!(contents(store, &["file"]).await.0 == [Some(BYTES.to_vec())], "a file is lost");
+    }))
+    .await;
+}
