@@ -20,6 +20,9 @@ Another tester, also a model, showed that this cost too much. Three of eight nod
 **This is open.** We had each verifier note the nodes that had been silent for a window, and leave them out of the count. A third tester then took the snapshots while five of eight nodes were down, and the verifiers forked, since the note was rolled back too.
 A fork is worse than a halt that operators can end, so we undid that. `verifiers_that_restart_wait_for_no_node_that_was_away_already` is expected to fail.
 
+Nothing that a verifier stores can excuse a node, since the node may have come back after the snapshot. Nor can the word of one verifier that never stopped, which may have been cut off since then.
+So the wait stays, and `status` now says how many more nodes each verifier needs, and names the silent ones. The test is `status_names_the_nodes_that_starting_verifiers_wait_for`.
+
 ## Nodes with empty disks
 
 A tester, again a model, rolled back three of eight nodes with the verifiers, and started three more with empty disks. Those made up the two thirds, and the verifiers forked.

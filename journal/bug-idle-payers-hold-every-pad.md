@@ -21,3 +21,6 @@
 **The tests.** `crates/ledger/tests/rules/pad_queue.rs`, and two in `tests/network/pad_shortages.rs`, which take the place of the tests of hoarding that were deleted when lanes came.
 
 **The cost.** The owner of a lane that is taken back loses that sector's opening fee. A hoarder can still hold up each new segment for half a window, and for longer if it queues under more keys than a node has pads. Gateways of release 0.2.0 do not ask.
+`a_payer_with_bytes_to_save_gets_a_hoarded_pad_within_a_few_slots` shows the wait, and is expected to fail.
+
+If there are more idle gateways than pads, each that has none takes another's lane after two windows, which costs that one a fee. We kept this, since a balancer sends nothing to a gateway that has no lane.

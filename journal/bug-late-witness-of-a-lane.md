@@ -17,6 +17,6 @@ After any start, a verifier gives no tip in a lane that was unclosed until it ha
 
 **The tests.** `a_lane_keeps_its_receipt_though_only_its_own_nodes_could_show_the_rollback` and `such_a_lane_closes_once_its_nodes_are_evicted`.
 
-**The cost.** If all three nodes of a lane have been away since more than f verifiers started, its owner's takeover and any handover wait until one returns or all are evicted.
+**The cost.** If all three nodes of a lane have been away since more than f verifiers started, any handover waits until one returns or all are evicted, and its owner [starts without it](bug-absent-lane-stops-uploads.md).
 
-**What remains.** If every node that answers has lost its marks too, or lies, nothing in reach shows the rollback.
+**What remains.** If every node that answers has lost its marks too, or lies, nothing in reach shows the rollback. `a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lost_its_marks` is expected to fail.

@@ -46,6 +46,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ReadHeight>,
     call::<Dial>,
     call::<LacksShare>,
+    call::<ListAwaited>,
     call::<ReadClock>,
     call::<GetRelease>,
     call::<Decode>,

@@ -6,9 +6,13 @@ use std::fs;
 use cheat::Payer;
 use client::Network;
 use futures::future::join_all;
-use protocol::calls::lanes::{EndOfLane, KeepReceipt, MaskBatch};
-use protocol::{Action, LaneTerms, Profile};
-use rig::{PATIENCE, Process, Ran, Rig, Setup, small_profile, wait_for, wait_for_some};
+use protocol::calls::lanes::{EndOfLane, KeepReceipt, MaskBatch, TermsOf};
+use protocol::calls::question::Locate;
+use protocol::{Action, LaneId, LaneTerms, Profile, SectorId};
+use rig::{
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for,
+    wait_for_some,
+};
 
 use crate::cheating_lanes::kept;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, placed};
@@ -100,4 +104,55 @@ async fn such_a_lane_closes_once_its_nodes_are_evicted() {
         wait_for("a window of silence", async || rig.cli(evict).await.succeeded).await;
     }
     assert_eq!(payer.close_lane(terms.id).await, kept(&[]));
+}
+
+/// See `journal/bug-late-witness-of-a-lane.md`.
+#[tokio::test]
+#[should_panic(expected = "the word of a node with no marks has cost a receipt")]
+async fn a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lost_its_marks() {
+    let (rig, payer, terms, batch) = forgotten_receipt().await;
+    let node = rig.process(&terms.nodes[0].peer.key);
+    fs::remove_file(node.data_dir.join("log-mark.json")).unwrap();
+    node.restart().await;
+    if let Ok(end) = payer.network.ask(&EndOfLane(terms.id), PATIENCE).await {
+        assert_eq!(end, kept(&[&batch]), "the word of a node with no marks has cost a receipt");
+    }
+}
+
+#[tokio::test]
+async fn uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_stay_away() {
+    let rig = Setup { nodes: 10, ..Setup::default() }.start().await;
+    let (network, bytes) = (rig.network(), random_bytes(1000));
+    rig.save("before", &bytes).await;
+    let unused_lane = async |sector| {
+        let patience = rig.profile().deadline();
+        network.ask(&Locate(sector), patience).await.ok()?.filter(|it| it.segments == 0)?;
+        network.ask(&TermsOf(LaneId { sector, segment: 0 }), patience).await.ok()?
+    };
+    let find = async || join_all((0..24).map(SectorId).map(unused_lane)).await;
+    let terms = wait_for_some("a spare lane", async || find().await.into_iter().flatten().next());
+    let terms = terms.await;
+
+    let mut all =
+        Vec::from_iter([rig.gateways(), rig.verifiers(), rig.nodes()].into_iter().flatten());
+    join_all(all.iter().map(Process::kill)).await;
+    all.retain(|process| terms.seat_of(&process.id).is_none());
+    join_all(all.iter().map(Process::restart)).await;
+    wait_for("an upload", async || rig.s3().put(BUCKET, "after", bytes.clone()).await.is_ok())
+        .await;
+    assert_eq!(rig.read("after").await.unwrap(), bytes);
+    let is_reported = async || rig.cli(["status"]).await.stdout.contains("cannot close");
+    wait_for("`status` to report the lane", is_reported).await;
+}
+
+#[tokio::test]
+async fn status_names_the_nodes_that_starting_verifiers_wait_for() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
+    join_all(verifiers.iter().chain(&nodes[1..]).map(Process::kill)).await;
+    join_all(verifiers.iter().map(Process::restart)).await;
+    let status = rig.cli(["status"]).await;
+    assert!(!status.succeeded);
+    let named = Vec::from_iter(nodes.iter().map(|it| status.stdout.contains(&it.id.to_string())));
+    assert_eq!(named, [false, true, true], "{}", status.stdout);
 }

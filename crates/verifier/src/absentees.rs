@@ -40,16 +40,17 @@ impl Absentees {
         }
     }
 
-    /// Whether the nodes that we have `heard` are two thirds of all. A blank node cannot say that we
+    /// How many more nodes must be `heard` to make two thirds of all. A blank node cannot say that we
     /// were not rolled back, so it is left out, unless another has shown that we were.
-    pub(crate) fn are_enough(
+    pub(crate) fn lacking(
         &self,
         nodes: &[Peer],
         heard: &HashSet<PublicKey>,
         is_behind: bool,
-    ) -> bool {
+    ) -> usize {
         let blank = lock(&self.blank);
         let awaited = nodes.iter().filter(|node| is_behind || !blank.contains(&node.key));
-        3 * awaited.clone().filter(|node| heard.contains(&node.key)).count() >= 2 * awaited.count()
+        let replies = awaited.clone().filter(|node| heard.contains(&node.key)).count();
+        (2 * awaited.count()).div_ceil(3).saturating_sub(replies)
     }
 }

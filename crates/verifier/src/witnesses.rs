@@ -17,7 +17,7 @@ use daemon::{FileError, blocking, lock};
 use futures::StreamExt;
 use futures::future::join_all;
 use protocol::calls::verifier::CertifyCommittee;
-use protocol::calls::witness::{LogMark, RecallMark};
+use protocol::calls::witness::{Awaited, LogMark, RecallMark};
 use protocol::{NetworkKey, Peer, PublicKey, Signed};
 use tokio::sync::Notify;
 
@@ -27,6 +27,8 @@ use crate::shared::Shared;
 const FILE: &str = "witnesses.json";
 /// How many nodes a starting verifier asks at once.
 const NODES_AT_ONCE: usize = 256;
+/// How many of those that are silent it names.
+const NAMED_NODES: usize = 8;
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// A running gateway calls each verifier at least this often while it gets no answer.
@@ -52,6 +54,8 @@ pub(crate) struct Witnesses {
     height: AtomicU64,
     is_in_doubt: AtomicBool,
     pub(crate) run: u64,
+    /// For `status`.
+    pub(crate) awaited: Mutex<Option<Awaited>>,
     /// The last marks that we have signed, lowest first.
     recent: Mutex<VecDeque<Mark>>,
 }
@@ -74,6 +78,7 @@ impl Witnesses {
             writing: <_>::default(),
             added: Notify::new(),
             run: rand::random(),
+            awaited: Mutex::default(),
             recent: Mutex::default(),
         })
     }
@@ -222,9 +227,16 @@ async fn consult_nodes(shared: &Shared) {
         loop {
             ask_nodes(shared, nodes, &mut heard).await;
             let is_behind = shared.witnesses.height() > shared.watermark.height();
-            if shared.absentees.are_enough(nodes, &heard, is_behind) {
+            let lacking = shared.absentees.lacking(nodes, &heard, is_behind) as u32;
+            if lacking == 0 {
                 return;
             }
+            let mut unheard = Vec::from_iter(nodes.iter().map(|node| node.key));
+            unheard.retain(|node| !heard.contains(node));
+            let silent = unheard.len() as u32;
+            unheard.truncate(NAMED_NODES);
+            *lock(&shared.witnesses.awaited) =
+                Some(Awaited::Start { lacking, silent, nodes: unheard });
             if warned.elapsed() > WARNING_INTERVAL {
                 warned = Instant::now();
                 let who = if heard.is_empty() { "no node is" } else { "too few nodes are" };
@@ -246,6 +258,7 @@ async fn consult_nodes(shared: &Shared) {
         () = enough_have_replied => {}
         _ = peers_have_asked => {}
     }
+    *lock(&shared.witnesses.awaited) = None;
 }
 
 /// Collects the marks of the nodes that have yet to be heard.

@@ -12,10 +12,11 @@ use daemon::words::span;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use protocol::Peer;
 use protocol::calls::report::{NodeStatus, Repairs, Status};
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::verifier::LacksShare;
+use protocol::calls::witness::{Awaited, ListAwaited};
+use protocol::{Peer, PublicKey};
 use serde::Serialize;
 use serde_json::json;
 
@@ -54,11 +55,14 @@ impl ShowStatus {
             Ok(health) => health,
             Err(error) => {
                 let error = HealthError::from(error);
-                let releases = Releases::of_verifiers(&network).await;
-                let warnings =
-                    Vec::from_iter(releases.paused().into_iter().chain([error.to_string()]));
-                let text =
-                    releases.paused().map_or("no status".into(), |it| format!("no status: {it}"));
+                let (releases, witnesses) =
+                    tokio::join!(Releases::of_verifiers(&network), missing_witnesses(&network));
+                let causes = Vec::from_iter(releases.paused().into_iter().chain(witnesses));
+                let text = match causes.is_empty() {
+                    true => "no status".into(),
+                    false => format!("no status: {}", causes.join("\n")),
+                };
+                let warnings = [causes, vec![error.to_string()]].concat();
                 out.show(json!({ "warnings": warnings, "releases": releases }), text)?;
                 return Err(error.into());
             }
@@ -66,11 +70,14 @@ impl ShowStatus {
         let unproven = [health.warning(), health.shortfall(), silence(&network, &health).await];
         let unproven = unproven.into_iter().flatten();
         let status = health.status;
-        let (releases, shareless) =
-            tokio::join!(Releases::of_all(&network, &status), shareless(&network, &status));
+        let (releases, shareless, witnesses) = tokio::join!(
+            Releases::of_all(&network, &status),
+            shareless(&network, &status),
+            missing_witnesses(&network)
+        );
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
-        let warnings =
-            warnings.chain(shareless).chain(releases.paused()).chain(releases.outdated()).collect();
+        let warnings = warnings.chain(shareless).chain(witnesses);
+        let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
         let report = Report { status, releases, warnings, uploads_wait_for: self.holdup().await };
         out.show(&report, &report)
     }
@@ -118,6 +125,32 @@ async fn shareless(network: &Network, status: &Status) -> Vec<String> {
                 verifier.peer.key
             )
         })
+    });
+    join_all(warnings).await.into_iter().flatten().collect()
+}
+
+/// Verifiers that wait to start have no ledger to answer from, so each is asked.
+async fn missing_witnesses(network: &Network) -> Vec<String> {
+    let list =
+        |nodes: &[PublicKey]| Vec::from_iter(nodes.iter().map(|it| it.to_string())).join(" ");
+    let committee = network.committee().borrow().clone();
+    let warnings = committee.verifiers.iter().map(async |verifier| {
+        let awaited = network.client().call(&verifier.peer, &ListAwaited, CALL_TIMEOUT).await;
+        let wait = match awaited.ok()?? {
+            Awaited::Start { lacking, silent, nodes } => format!(
+                "answers nothing until {lacking} of {} can show that it was not rolled back: start \
+                 them, or take any that are gone for good out of its `nodes.json`. They include {}",
+                count(silent.into(), "silent node"),
+                list(&nodes)
+            ),
+            Awaited::Lanes { lanes, sector, nodes } => format!(
+                "cannot close {} whose nodes are all silent: start one, or evict all three if they \
+                 are gone for good. Those of sector {sector} are {}",
+                count(lanes.into(), "lane"),
+                list(&nodes)
+            ),
+        };
+        Some(format!("verifier {} has restarted, and {wait}", verifier.peer.key))
     });
     join_all(warnings).await.into_iter().flatten().collect()
 }

@@ -89,3 +89,17 @@ fn under_rules_10_a_later_action_is_junk() {
     unaware.block(&[]);
     assert!(world.ledger.changed_pages(None).eq(unaware.ledger.changed_pages(None)));
 }
+
+/// See `journal/bug-idle-payers-hold-every-pad.md`.
+#[test]
+#[should_panic(expected = "a hoarder holds up a segment")]
+fn a_payer_with_bytes_to_save_gets_a_hoarded_pad_within_a_few_slots() {
+    let mut hoard = Hoard::new();
+    let gets_a_lane = (0..WINDOW_SLOTS / 4).any(|_| {
+        hoard.world.must(&hoard.lab, Action::AwaitPads(hoard.wanted.sector));
+        hoard.world.slot();
+        hoard.grab();
+        hoard.world.send(&hoard.lab, opening(hoard.wanted.sector)).is_ok()
+    });
+    assert!(gets_a_lane, "a hoarder holds up a segment");
+}

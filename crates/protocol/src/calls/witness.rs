@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{PublicKey, Signed, Statement};
+use crate::{PublicKey, SectorId, Signed, Statement};
 
 /// A verifier has answered from this block.
 ///
@@ -72,3 +72,32 @@ impl Marks {
 pub struct RecallMark;
 
 call!(RecallMark, "node/mark/3" => Option<Signed<LogMark>>);
+
+/// Asks a verifier which witnesses it is waiting for. It replies even while it answers nothing else.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListAwaited;
+
+call!(ListAwaited, "verifier/awaited-witnesses/1" => Option<Awaited>);
+
+/// What a verifier cannot do until nodes show that it has not been rolled back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// Start to vote and answer.
+    Start {
+        /// How many more nodes must reply.
+        lacking: u32,
+        /// How many have not.
+        silent: u32,
+        /// The first few of those.
+        nodes: Vec<PublicKey>,
+    },
+    /// Help to close some frozen lanes.
+    Lanes {
+        /// How many there are.
+        lanes: u32,
+        /// The sector of the first.
+        sector: SectorId,
+        /// Its nodes, of which one must reply.
+        nodes: Vec<PublicKey>,
+    },
+}

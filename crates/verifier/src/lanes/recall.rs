@@ -3,10 +3,13 @@
 //! Only a lane's owner and its three nodes witness its latest receipt, so no share of all nodes is sure
 //! to include one. A tip that lacked such a batch could close the lane without it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Instant;
 
+use daemon::lock;
+use ledger::Ledger;
 use protocol::LaneId;
+use protocol::calls::witness::Awaited;
 use tokio::time::sleep;
 
 use super::Voter;
@@ -27,7 +30,7 @@ pub(super) async fn doubt_unclosed_lanes(shared: &Shared) {
 /// Returns once no tip is withheld. All of a lane's nodes are asked, and one reply is enough, since
 /// each has synced the marks that cover every receipt.
 pub(super) async fn hear_their_nodes(shared: &Shared) {
-    let (mut heard, mut warned) = (HashSet::new(), Instant::now());
+    let (mut heard, mut warned, mut has_asked) = (HashSet::new(), Instant::now(), false);
     loop {
         // A mark that has yet to be checked may still cost us the journal.
         let is_settled = shared.witnesses.are_all_checked();
@@ -42,6 +45,8 @@ pub(super) async fn hear_their_nodes(shared: &Shared) {
         let before = heard.len();
         if let Some((lanes, head)) = shared.step_in_lanes(release) {
             shared.lanes.vote_soon();
+            *lock(&shared.witnesses.awaited) = held_up(&lanes, &head.ledger).filter(|_| has_asked);
+            has_asked = true;
             let Some(first) = lanes.first() else { return };
             let nodes = lanes.iter().flat_map(|&id| head.ledger.awaited_nodes(id));
             let nodes: HashMap<_, _> = nodes.map(|(_, node)| (node.key, node)).collect();
@@ -63,4 +68,12 @@ pub(super) async fn hear_their_nodes(shared: &Shared) {
             sleep(ASK_PAUSE).await;
         }
     }
+}
+
+/// A lane needs no tips until it is frozen.
+fn held_up(lanes: &BTreeSet<LaneId>, ledger: &Ledger) -> Option<Awaited> {
+    let frozen = lanes.iter().filter(|&&id| ledger.lane(id).is_some_and(|lane| lane.is_frozen));
+    let first = *frozen.clone().next()?;
+    let nodes = ledger.awaited_nodes(first).map(|(_, node)| node.key).collect();
+    Some(Awaited::Lanes { lanes: frozen.count() as u32, sector: first.sector, nodes })
 }

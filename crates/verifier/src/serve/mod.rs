@@ -34,6 +34,7 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Dial, Endorsed, Fates, HasLostHistory,
     LacksShare, Parcel, ReadClock, ReadHeight, Refused, Submit,
 };
+use protocol::calls::witness::ListAwaited;
 use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, SectorId, Statement};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -105,6 +106,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
         .route(|desk: Arc<Desk>, _, _: LacksShare| async move { desk.shared.lacks_share() })
+        .route(|desk: Arc<Desk>, _, _: ListAwaited| async move {
+            lock(&desk.shared.witnesses.awaited).clone()
+        })
         .route(|desk: Arc<Desk>, _, _: ReadHeight| async move {
             desk.shared.level_head().map(|head| head.ledger.height())
         })
