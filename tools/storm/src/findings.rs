@@ -1,6 +1,5 @@
 //! Holds what the referee saw to the promises, which no machine excuses, and to the targets.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -10,7 +9,7 @@ use protocol::{PublicKey, REPLICAS};
 use serde_json::json;
 
 use crate::figures::Figures;
-use crate::news::TailCounts;
+use crate::news::{ProofTimes, TailCounts};
 use crate::plan::{Plan, key_of};
 use crate::swarm::Cheat;
 
@@ -21,6 +20,8 @@ const LONGEST_P99_RECEIPT_S: f64 = 1.5;
 const LONGEST_P99_APPEND_S: f64 = 0.5;
 /// Of the appends that were planned. A payer skips those that fall due while it waits for one.
 const LEAST_SAVED_SHARE: f64 = 0.99;
+/// The same in each tenth of the window, so that a rate which falls cannot hide in the mean.
+const LEAST_SAVED_SHARE_OF_A_TENTH: f64 = 0.95;
 const LONGEST_RESTART_S: f64 = 60.0;
 const LONGEST_REJOIN_S: f64 = 15.0 * 60.0;
 /// A cheater may pass this share of its windows.
@@ -37,6 +38,7 @@ pub(crate) struct Findings<'a> {
     pub(crate) found_wanting: Vec<u32>,
     /// As it closed.
     pub(crate) tails: TailCounts,
+    pub(crate) proofs: ProofTimes,
     /// The synthetic ones, timed from its first slot.
     pub(crate) appends: Vec<Sample>,
     pub(crate) void_challenges: u64,
@@ -77,6 +79,8 @@ impl Findings<'_> {
             across.p99_s.is_finite()
                 && across.p99_s <= before.p99_s + profile.deadline().as_secs_f64()
         };
+        let by_tenth = self.appends_per_s_by_tenth();
+        let least_in_a_tenth = LEAST_SAVED_SHARE_OF_A_TENTH * plan.appends;
         let missed = failing([
             ("every honest node proven", failed == caught as usize),
             ("void openings", self.void_share() < MOST_VOID_SHARE),
@@ -90,6 +94,8 @@ impl Findings<'_> {
             ("appends", appends.p99_s <= LONGEST_P99_APPEND_S),
             ("appends at the close", appends_at_close.p99_s <= LONGEST_P99_APPEND_S),
             ("appends a second", self.appends_per_s() >= LEAST_SAVED_SHARE * plan.appends),
+            ("a steady rate", by_tenth.iter().all(|&it| it >= least_in_a_tenth)),
+            ("swarms in time", self.proofs.late == 0),
             ("no failed read", reads.refused + reads.failed == 0),
         ]);
         let report = json!({
@@ -110,6 +116,9 @@ impl Findings<'_> {
             "appends": appends,
             "appends_at_close": appends_at_close,
             "appends_per_s": self.appends_per_s(),
+            "appends_per_s_by_tenth": by_tenth,
+            "sectors_ended": self.tails.sectors_ended,
+            "honest_proofs": self.proofs,
             "fewest_slots_that_drew_a_tail": self.fewest_tail_draws(),
             "seals_checked": self.tails.seals_checked,
             "reads": reads,
@@ -125,8 +134,7 @@ impl Findings<'_> {
 
     /// Cheaters that failed the window, and honest replicas that were faulty in it, and after it.
     fn faults(&self) -> (u32, u32, u32) {
-        let cheater = |index| key_of("synthetic node", index).public();
-        let cheaters: BTreeSet<_> = (0..self.plan.cheaters as usize).map(cheater).collect();
+        let cheaters = self.plan.cheaters_keys();
         let if_honest = |node: &PublicKey, faults| if cheaters.contains(node) { 0 } else { faults };
         let honest = |verdicts: &[Verdict]| -> u32 {
             verdicts.iter().map(|verdict| if_honest(&verdict.node, verdict.faulty_replicas)).sum()
@@ -162,6 +170,15 @@ impl Findings<'_> {
     fn appends_per_s(&self) -> f64 {
         let is_saved = |it: &&Sample| it.at <= self.window_took && it.outcome == Outcome::Right;
         self.appends.iter().filter(is_saved).count() as f64 / self.window_took.as_secs_f64()
+    }
+
+    fn appends_per_s_by_tenth(&self) -> [f64; 10] {
+        let tenth = self.window_took / 10;
+        std::array::from_fn(|index| {
+            let span = tenth * index as u32..tenth * (index as u32 + 1);
+            let is_saved = |it: &&Sample| span.contains(&it.at) && it.outcome == Outcome::Right;
+            self.appends.iter().filter(is_saved).count() as f64 / tenth.as_secs_f64()
+        })
     }
 }
 

@@ -34,6 +34,10 @@ use tokio::time::sleep;
 
 use plan::{Part, Plan};
 
+/// Synthetic nodes have the same allocator as real ones.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs one window of proofs, with uploads, cheaters and harm to the verifiers, and prints one JSON
 /// object. At full size, one machine needs about 32 cores, 96 GiB and 250 GB of disk.
 #[derive(Parser)]

@@ -31,6 +31,8 @@ pub(crate) struct News {
     pub(crate) lately: Option<Cost>,
     /// A swarm's: how its nodes' tails have fared.
     pub(crate) tails: TailCounts,
+    /// A swarm's: how long its honest nodes' proofs have taken.
+    pub(crate) proofs: ProofTimes,
     /// A swarm's: what came of its payer's appends to honest nodes.
     pub(crate) appends: Vec<Append>,
     /// A swarm's: the cheaters that have been asked for what they lack.
@@ -43,6 +45,19 @@ pub(crate) struct TailCounts {
     pub(crate) slots_drawn: BTreeMap<u32, u32>,
     /// Segments whose seals the ledger has accepted, counting each replica.
     pub(crate) seals_checked: u64,
+    /// Honest nodes' sectors that are closed or full. Their share of the appends is no longer offered.
+    pub(crate) sectors_ended: u32,
+}
+
+/// By the swarms' own clocks.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ProofTimes {
+    pub(crate) count: u64,
+    /// How many took longer than the deadline.
+    pub(crate) late: u64,
+    pub(crate) slowest_s: f64,
+    /// The longest that a swarm kept a task waiting. A proof may have met that on its way in and out.
+    pub(crate) longest_stall_s: f64,
 }
 
 /// One append, from when it was due until it had its certificate.
@@ -116,6 +131,11 @@ pub(crate) async fn of_swarms(plan: &Plan) -> Result<News> {
         all.appends.extend(news.appends);
         all.tails.slots_drawn.extend(news.tails.slots_drawn);
         all.tails.seals_checked += news.tails.seals_checked;
+        all.tails.sectors_ended += news.tails.sectors_ended;
+        all.proofs.count += news.proofs.count;
+        all.proofs.late += news.proofs.late;
+        all.proofs.slowest_s = all.proofs.slowest_s.max(news.proofs.slowest_s);
+        all.proofs.longest_stall_s = all.proofs.longest_stall_s.max(news.proofs.longest_stall_s);
     }
     Ok(all)
 }

@@ -1,5 +1,6 @@
 //! Who plays what, where, and under which key. Keys come from names, so parts need share no files.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use load::Workload;
 use proof::Layout;
 use protocol::{
-    Committee, Genesis, NetworkKey, Peer, Profile, REPLICAS, SecretKey, Tick, Verifier,
+    Committee, Genesis, NetworkKey, Peer, Profile, PublicKey, REPLICAS, SecretKey, Tick, Verifier,
 };
 
 /// Each node takes up to four of a process's files for each verifier.
@@ -235,6 +236,10 @@ impl Plan {
     pub(crate) fn synthetic_node(&self, index: usize) -> Peer {
         let key = key_of("synthetic node", index).public();
         Peer { key, address: self.address(Port::SyntheticNode, index) }
+    }
+
+    pub(crate) fn cheaters_keys(&self) -> BTreeSet<PublicKey> {
+        (0..self.cheaters as usize).map(|index| self.synthetic_node(index).key).collect()
     }
 
     pub(crate) fn committee(&self) -> Committee {

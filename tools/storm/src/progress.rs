@@ -34,12 +34,13 @@ pub(crate) async fn print(plan: &Plan, network: &Network) -> Infallible {
 async fn of_ledger(plan: &Plan, network: &Network) -> Result<String> {
     let tick = network.ask(&Now, INTERVAL).await?.tick;
     let status = network.ask(&GetStatus, INTERVAL).await?;
-    let honest = status.nodes.iter().filter(|node| node.index.0 >= plan.cheaters);
-    let failing: Vec<_> = honest.filter(|node| node.faulty_replicas > 0).collect();
+    let faulty = status.nodes.iter().filter(|node| node.faulty_replicas > 0);
+    let (cheaters, failing): (Vec<_>, Vec<_>) = faulty.partition(|it| it.index.0 < plan.cheaters);
     let mut line = format!(
-        "slot {}, {} void challenges, {} honest nodes failing",
+        "slot {}, {} void challenges, {} cheaters and {} honest nodes failing",
         tick.0,
         status.void_challenges,
+        cheaters.len(),
         failing.len()
     );
     if let Some(node) = failing.first()
@@ -62,11 +63,16 @@ async fn of_tails(plan: &Plan) -> Result<String> {
     let recent: Vec<_> = appends.filter(|append| append.at + append.took >= since).collect();
     let Latency { requests, p50_s, p99_s, refused, failed, .. } = Latency::of(&recent);
     Ok(format!(
-        "{:.0} appends/s, p50 {p50_s:.2} s, p99 {p99_s:.2} s, {} not saved, {} tails drawn, {} seals",
-        requests as f64 / INTERVAL.as_secs_f64(),
+        "{:.0} saved/s, p50 {p50_s:.2} s, p99 {p99_s:.2} s, {} not saved, {} tails drawn, {} seals, \
+         {} sectors ended; {} late proofs, the slowest {:.2} s, the longest stall {:.2} s",
+        (requests - refused - failed) as f64 / INTERVAL.as_secs_f64(),
         refused + failed,
         news.tails.slots_drawn.len(),
         news.tails.seals_checked,
+        news.tails.sectors_ended,
+        news.proofs.late,
+        news.proofs.slowest_s,
+        news.proofs.longest_stall_s,
     ))
 }
 

@@ -9,7 +9,7 @@ use client::s3::{Credentials, S3};
 use gateway::Tenants;
 use load::{Files, Latency, Outcome, Traffic};
 use protocol::calls::question::Now;
-use protocol::calls::report::{GetStatus, Status, VerdictsOf};
+use protocol::calls::report::{GetStatus, Status, Verdict, VerdictsOf};
 use protocol::{Genesis, Tick, Window};
 use rig::Role;
 use serde_json::json;
@@ -73,7 +73,16 @@ async fn watch_window<'a>(plan: &'a Plan, network: &Network, home: &Path) -> Res
     let (window_took, closed_at) = (opened.elapsed()?, traffic.elapsed());
     let swarms_at_close = news::of_swarms(plan).await?;
     let at_close = network.ask(&GetStatus, PATIENCE).await?;
-    eprintln!("the window has closed after {window_took:.1?}");
+    let cheaters = plan.cheaters_keys();
+    let failed = verdicts.iter().filter(|verdict| !verdict.passed);
+    let (caught, wronged): (Vec<&Verdict>, _) = failed.partition(|it| cheaters.contains(&it.node));
+    eprintln!(
+        "the window has closed after {window_took:.1?} with {} verdicts: {} cheaters and {} honest \
+         nodes have not passed",
+        verdicts.len(),
+        caught.len(),
+        wronged.len()
+    );
 
     sleep(profile.grace()).await;
     eprintln!("the verifiers are being starved");
@@ -92,6 +101,7 @@ async fn watch_window<'a>(plan: &'a Plan, network: &Network, home: &Path) -> Res
         later_verdicts: network.ask(&later, PATIENCE).await?.verdicts,
         found_wanting: swarms_at_close.found_wanting,
         tails: swarms_at_close.tails,
+        proofs: swarms_at_close.proofs,
         appends: appends.iter().map(|it| it.sample(opened)).collect(),
         void_challenges: at_close.void_challenges - at_opening.void_challenges,
         at_end,

@@ -4,7 +4,9 @@
 mod cheat;
 mod node;
 mod payer;
+mod sealer;
 mod specimen;
+mod stopwatch;
 mod tail;
 
 use std::path::{Path, PathBuf};
@@ -16,11 +18,12 @@ use client::Network;
 use protocol::calls::directory::{DirectoryChanges, DirectoryDigest};
 use protocol::calls::question::{RepairsFor, RosterOf};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 pub(crate) use cheat::Cheat;
+use sealer::Sealer;
 use specimen::Openings;
 pub(crate) use specimen::Specimen;
 use tail::Tail;
@@ -32,7 +35,6 @@ use crate::plan::{Part, Plan, Port, key_of};
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The longest that a real node keeps its list of the other nodes.
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(300);
-const SEALS_AT_ONCE: usize = 3;
 
 struct Swarm {
     plan: Plan,
@@ -40,7 +42,7 @@ struct Swarm {
     openings: Openings,
     /// Where sealed segments are kept.
     dir: PathBuf,
-    sealing: Semaphore,
+    sealer: Sealer,
     news: watch::Sender<News>,
 }
 
@@ -51,7 +53,7 @@ pub(crate) async fn play(plan: &Plan, part: usize, home: &Path) -> Result<()> {
         openings: specimen.openings()?,
         specimen,
         dir: home.join(Part::Swarm(part).to_string()),
-        sealing: Semaphore::new(SEALS_AT_ONCE),
+        sealer: Sealer::start(plan)?,
         news: watch::Sender::default(),
     });
     std::fs::create_dir_all(&swarm.dir)?;
@@ -61,6 +63,7 @@ pub(crate) async fn play(plan: &Plan, part: usize, home: &Path) -> Result<()> {
     }
     news::publish(plan, Part::Swarm(part), swarm.news.subscribe()).await?;
     let genesis = news::genesis(plan).await?;
+    tokio::spawn(stopwatch::time_stalls(swarm.news.clone()));
     let mut jobs = JoinSet::new();
     for (index, listener) in listeners {
         let key = key_of("synthetic node", index);

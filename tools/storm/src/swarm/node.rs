@@ -11,6 +11,7 @@ use protocol::calls::node::{Challenge, FetchSealed, ListRoots, Proof, Read, Targ
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
 
+use super::stopwatch::Stopwatch;
 use super::tail::Tail;
 use super::{Cheat, Swarm};
 use crate::news::News;
@@ -63,6 +64,8 @@ pub(super) fn router(swarm: Arc<Swarm>, index: u32, tail: Arc<Tail>) -> net::Rou
 impl Node {
     async fn prove(&self, caller: PublicKey, challenge: Challenge) -> Proof {
         let plan = &self.swarm.plan;
+        let start = || Stopwatch::start(&self.swarm.news, plan.profile().deadline());
+        let _stopwatch = self.cheat.is_none().then(start);
         let Challenge { round, targets } = challenge;
         if self.slanderer == Some(caller) {
             return Proof { round, openings: vec![None; targets.len()] };

@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use client::Network;
-use daemon::{Priority, blocking, lock};
+use daemon::{blocking, lock};
 use proof::{
     Batch, CHUNK_BYTES, DataRoot, DataTree, Mask, MaskedTrees, Opening, PAGE_BYTES, PageRoots,
     PageTree, SealedRoot,
@@ -23,12 +23,16 @@ use protocol::{
     Action, BatchHeader, ChainHash, Committed, LaneId, LaneTerms, PlacedBatch, REPLICAS, ReplicaId,
     RoundId, SealCommit, Signed, Stage, TailSegment,
 };
-use tokio::sync::oneshot;
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::sealer::OwedSeal;
 use super::{ASK_TIMEOUT, Swarm};
 use crate::state::tail_sector;
+
+/// A node takes no lane while less than one part in this many of the disk is free.
+const FREE_DISK_PARTS: u64 = 20;
 
 pub(super) struct Tail {
     pub(super) replica: ReplicaId,
@@ -44,6 +48,9 @@ struct Held {
     lanes: BTreeMap<u32, (LaneTerms, Vec<SignedBatch>)>,
     batches: HashMap<PlacedBatch, (Bytes, PageRoots, PageTree)>,
     sealed: BTreeMap<u32, (DataRoot, SealedRoot)>,
+    owed: BTreeMap<u32, OwedSeal>,
+    /// By segment: the latest batch, while the ledger is being asked whether it is saved.
+    unconfirmed: BTreeMap<u32, Batch>,
     /// The latest slot that drew a masked page.
     drawn_in: RoundId,
 }
@@ -55,10 +62,16 @@ impl Tail {
         Self { replica, swarm, index, network, held: Mutex::default() }
     }
 
+    /// Like a real node, it refuses what it could not seal in time or has no room for.
     pub(super) async fn expect(&self, lane: LaneId) -> Result<(), NodeError> {
+        let owed = self.swarm.sealer.admit(lane).ok_or(NodeError::Busy)?;
+        let (file, bytes) = (self.file(lane.segment), self.swarm.specimen.layout.stored_bytes());
+        blocking(move || set_room_aside(&file, bytes as u64)).await.map_err(|_| NodeError::Full)?;
         let terms = self.network.ask(&TermsOf(lane), ASK_TIMEOUT).await;
         let terms = terms.map_err(|_| NodeError::Busy)?.ok_or(NodeError::NotFound)?;
-        lock(&self.held).lanes.entry(lane.segment).or_insert((terms, Vec::new()));
+        let mut held = lock(&self.held);
+        held.lanes.entry(lane.segment).or_insert((terms, Vec::new()));
+        held.owed.insert(lane.segment, owed);
         Ok(())
     }
 
@@ -66,6 +79,7 @@ impl Tail {
     pub(super) fn mask(self: &Arc<Self>, call: MaskBatch) -> Result<Signed<Committed>, NodeError> {
         let header = call.header.statement;
         let placed = header.lane.place(header.batch);
+        lock(&self.held).lanes.get(&placed.segment).ok_or(NodeError::NotFound)?;
         let tree = DataTree::build(&call.bytes).map_err(|_| NodeError::Invalid)?;
         let mut bytes = Vec::from(call.bytes);
         let masking = self.mask_of(&placed).apply(&self.pad_pages(&header.batch), &mut bytes);
@@ -79,7 +93,9 @@ impl Tail {
         chain.push(SignedBatch { header: call.header, commits: vec![signed.clone()] });
         tokio::spawn(self.clone().carry(terms.clone(), header));
         held.batches.insert(placed, (bytes.into(), roots, (&tree).into()));
-        tokio::spawn(self.clone().learn_outcome(placed));
+        if held.unconfirmed.insert(placed.segment, placed.batch).is_none() {
+            tokio::spawn(self.clone().learn_outcomes(placed));
+        }
         Ok(signed)
     }
 
@@ -97,14 +113,19 @@ impl Tail {
         self.network.open_batch(&terms, &Open { lock, seat, openings }).await.ok()
     }
 
-    /// A real node asks once a slot whether a batch that it holds has been saved.
-    async fn learn_outcome(self: Arc<Self>, PlacedBatch { segment, batch }: PlacedBatch) {
+    /// A real node asks once a slot for a segment's batches, while it holds any that may not be saved.
+    async fn learn_outcomes(self: Arc<Self>, PlacedBatch { segment, batch }: PlacedBatch) {
         let slot = self.network.genesis().profile.slot();
         let question = BatchesOf { sector: self.replica.sector, segment };
+        let confirms_all = |listed: SegmentBatches| {
+            let unconfirmed = &mut lock(&self.held).unconfirmed;
+            (listed.is_complete || listed.batches.contains(&unconfirmed[&segment]))
+                && unconfirmed.remove(&segment).is_some()
+        };
         sleep(slot.mul_f64(rand::random())).await;
         for _ in 0..self.network.genesis().profile.window_slots {
             if let Ok(Some(listed)) = self.network.ask(&question, ASK_TIMEOUT).await
-                && (listed.is_complete || listed.batches.contains(&batch))
+                && confirms_all(listed)
             {
                 break;
             }
@@ -220,9 +241,14 @@ impl Tail {
         let mut committing = BTreeSet::new();
         let mut commits = JoinSet::new();
         let mut checked = 0;
+        let mut listed = BTreeSet::new();
         loop {
             let Ok(listing) = self.network.next_tails(known).await else { continue };
             known = Some(listing.version);
+            let now_listed = listing.segments.iter().map(|tail| tail.segment).collect();
+            // A lane that closes empty is never sealed.
+            listed.difference(&now_listed).for_each(|gone| _ = lock(&self.held).owed.remove(gone));
+            listed = now_listed;
             while let Some(ended) = commits.try_join_next() {
                 committing.remove(&ended??);
             }
@@ -253,28 +279,33 @@ impl Tail {
         Ok(segment)
     }
 
-    async fn seal(&self, segment: u32, data: DataRoot) -> Result<SealedRoot> {
-        let batches = self.batches(segment).await;
-        let _turn = self.swarm.sealing.acquire().await?;
-        let mut bytes = self.plaintext(segment, &batches)?;
+    async fn seal(self: &Arc<Self>, segment: u32, data: DataRoot) -> Result<SealedRoot> {
+        let (tail, batches) = (self.clone(), self.batches(segment).await);
         let params = self.swarm.plan.seal()?;
         let key = self.replica.seal_key(&params, &self.network.key().public(), segment, &data);
-        let layout = self.swarm.specimen.layout;
-        let file = self.file(segment);
-        let seal = move || {
-            daemon::lower_thread_priority(Priority::Low)?;
-            seal::seal(&params, &key, &mut bytes)?;
+        let bytes = self.swarm.sealer.seal(key, move || tail.plaintext(segment, &batches)).await?;
+        let (layout, file) = (self.swarm.specimen.layout, self.file(segment));
+        let store = move || {
             let (root, stored) = layout.store(&bytes)?;
-            fs::write(file, stored)?;
+            File::options().write(true).open(file)?.write_all_at(&stored, 0)?;
             anyhow::Ok(root)
         };
-        // A thread's priority cannot be raised again, so it must not be one of the runtime's.
-        let (done, sealed) = oneshot::channel();
-        std::thread::spawn(move || done.send(seal()));
-        let root = sealed.await??;
-        lock(&self.held).sealed.insert(segment, (data, root));
+        let root = blocking(store).await?;
+        let mut held = lock(&self.held);
+        held.sealed.insert(segment, (data, root));
+        held.owed.remove(&segment);
         Ok(root)
     }
+}
+
+fn set_room_aside(path: &Path, bytes: u64) -> Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    if file.metadata()?.len() < bytes {
+        let disk = fstatvfs(&file)?;
+        ensure!(disk.f_bavail > disk.f_blocks / FREE_DISK_PARTS, "the disk is nearly full");
+        fallocate(&file, FallocateFlags::empty(), 0, bytes)?;
+    }
+    Ok(())
 }
 
 /// How many of the first segments the ledger has accepted, as far as this list shows.
