@@ -29,6 +29,9 @@ pub enum Failure {
          earlier date, or ask whoever runs the gateway for more"
     )]
     TooLittleToLock(Credits),
+    /// Unlike the others, this comes after a write that was saved.
+    #[error("renewal is on, but files that are near their end may not be renewed yet; try again")]
+    NotYetRenewed,
     #[error("the gateway has too much in hand; try again")]
     Busy,
     #[error(

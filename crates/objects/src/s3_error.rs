@@ -32,6 +32,12 @@ impl From<Failure> for S3Error {
                 error.set_status_code(StatusCode::SERVICE_UNAVAILABLE);
                 return error;
             }
+            Failure::NotYetRenewed => {
+                let code = S3ErrorCode::RequestTimeout;
+                let mut error = Self::with_message(code, failure.to_string());
+                error.set_status_code(StatusCode::GATEWAY_TIMEOUT);
+                return error;
+            }
             Failure::Incomplete
             | Failure::MayBeHidden { .. }
             | Failure::BucketInDoubt(_)

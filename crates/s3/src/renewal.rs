@@ -60,10 +60,7 @@ impl Api {
             _ => return Err(s3_error!(InvalidArgument, "ask for `?renewal=on` or `?renewal=off`")),
         };
         let bucket = self.whole_bucket(request).await?;
-        self.store
-            .writes
-            .change_settings(&bucket, authority(request)?, |settings| settings.renewal_off = !is_on)
-            .await?;
+        self.store.retention.switch_renewal(bucket, is_on, authority(request)?).await?;
         Ok(Renewal { is_on })
     }
 }

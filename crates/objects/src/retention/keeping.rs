@@ -84,7 +84,7 @@ impl Retention {
         outcomes.into_iter().collect()
     }
 
-    async fn keep_bucket(&self, bucket: Bucket, now: Window) -> Result<(), Failure> {
+    pub(super) async fn keep_bucket(&self, bucket: Bucket, now: Window) -> Result<(), Failure> {
         if !self.is_renewed(&bucket).await? {
             return Ok(());
         }

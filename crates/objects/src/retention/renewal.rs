@@ -20,6 +20,7 @@ use metadata::{Kind, Metadata, Renewed, now_ms};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use protocol::{Credits, Window};
+use tenants::Authority;
 use tokio::time::timeout;
 
 use super::Retention;
@@ -55,6 +56,41 @@ impl Retention {
         let outcomes: Vec<_> = each.buffer_unordered(BUCKETS_AT_ONCE).collect().await;
         self.catalogue.forget_renewals(now, self.schedule.forgiven_until(now)).await?;
         outcomes.into_iter().chain([locked]).collect()
+    }
+
+    /// Switches a bucket's renewal on or off. The job that renews files runs once a window, so
+    /// overdue ones are renewed before this returns.
+    pub async fn switch_renewal(
+        self: &Arc<Self>,
+        bucket: Bucket,
+        is_on: bool,
+        authority: &Authority,
+    ) -> Result<(), Failure> {
+        self.writes.change_settings(&bucket, authority, |it| it.renewal_off = !is_on).await?;
+        if is_on {
+            let retention = self.clone();
+            let renewing = tokio::spawn(async move { retention.renew_if_overdue(bucket).await });
+            let outcome = timeout(REQUEST_TIMEOUT, renewing).await;
+            if !matches!(outcome, Ok(Ok(Ok(())))) {
+                tracing::warn!(?outcome, "cannot renew a bucket whose renewal was switched on yet");
+                return Err(Failure::NotYetRenewed);
+            }
+        }
+        Ok(())
+    }
+
+    async fn renew_if_overdue(self: &Arc<Self>, bucket: Bucket) -> Result<(), Failure> {
+        let now = self.leadership.window();
+        let overdue_by = self.schedule.overdue_by(now);
+        for has_lapsed in [false, true] {
+            let files = self.catalogue.due_after(bucket.clone(), has_lapsed, overdue_by, None);
+            if !files.await?.is_empty() {
+                // A renewal that is in flight, or a gap, can hold up the charge.
+                let kept = Box::pin(self.keep_bucket(bucket.clone(), now)).await;
+                return kept.and(Box::pin(self.renew_or_lapse(bucket, now)).await);
+            }
+        }
+        Ok(())
     }
 
     /// Renews the files that are due in a bucket, even if it has renewal off. It changes nothing

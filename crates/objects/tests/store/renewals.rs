@@ -130,3 +130,23 @@ async fn a_file_counts_as_not_renewed_although_its_grace_period_cannot_be_bought
     prometheus_client::encoding::text::encode(&mut metrics, &registry).unwrap();
     assert!(metrics.contains("renewal_lapsed_files_total 1\n"));
 }
+
+#[tokio::test]
+async fn switching_renewal_on_keeps_a_file_that_is_in_its_last_window() {
+    let (standin, folder) = start(3).await;
+    let owner = Authority::default();
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        store.retention.switch_renewal(fixtures::bucket(), false, &owner).await.unwrap();
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        let ends = || standin.world.borrow().sectors[&sector].ends;
+        // The jobs have had their pass, and the next is ten minutes away.
+        let last = ends();
+        standin.change(|world| world.window = last);
+        store.leadership.confirm_lease().await.unwrap();
+        store.retention.switch_renewal(fixtures::bucket(), true, &owner).await.unwrap();
+        assert!(ends() > last, "the file ends although renewal is on");
+    })
+    .await;
+}
