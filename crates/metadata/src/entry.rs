@@ -113,30 +113,37 @@ enum Stored {
     First(Metadata),
 }
 
-/// When a file was saved, if it is dated in an earlier month. Earlier releases can read a header that
-/// they do not know, but not a field.
+/// When a file was saved, if it is dated in an earlier month, or earlier and awaits its bucket's default
+/// lock. Earlier releases can read a header that they do not know, but not a field.
 pub const SAVED_HEADER: &str = "x-lanternvault-saved-ms";
 
 impl Metadata {
-    /// Dates a file otherwise than by its saving, and leaves its charge in the same month. A put
-    /// stays in that month, since its repeat is recognized by its headers.
+    /// Dates a file otherwise than by its saving, and leaves its charge in the same month. Only a
+    /// multipart upload may be dated in an earlier one.
     pub fn set_date(&mut self, date_ms: i64) {
         let saved_ms = self.modified_ms;
         self.modified_ms = Month::clamp_time(date_ms, saved_ms);
-        if let Kind::File(file @ File { upload: Some(_), .. }) = &mut self.kind
-            && self.modified_ms != date_ms
-        {
-            file.headers.push((SAVED_HEADER.into(), saved_ms.to_string()));
+        let Kind::File(file) = &mut self.kind else { return };
+        let spans_months = file.upload.is_some() && self.modified_ms != date_ms;
+        if spans_months {
             self.modified_ms = date_ms;
         }
+        if spans_months || file.lock.awaits_default() {
+            file.headers.push((SAVED_HEADER.into(), saved_ms.to_string()));
+        }
+    }
+
+    /// When it was saved, if that is recorded, and otherwise its date.
+    pub fn saved_ms(&self) -> i64 {
+        // An earlier release copies the header along with the others.
+        let file = self.kind.file().filter(|it| it.upload.is_some() || it.lock.awaits_default());
+        let saved = file.and_then(|it| it.headers.iter().find(|(name, _)| name == SAVED_HEADER));
+        saved.and_then(|(_, ms)| ms.parse().ok()).unwrap_or(self.modified_ms)
     }
 
     /// The month whose statement has its charge.
     pub fn month(&self) -> Month {
-        // An earlier release copies the header along with the others.
-        let headers = self.kind.file().filter(|it| it.upload.is_some()).map(|it| &it.headers);
-        let saved = headers.into_iter().flatten().find(|(name, _)| name == SAVED_HEADER);
-        Month::of(saved.and_then(|(_, ms)| ms.parse().ok()).unwrap_or(self.modified_ms))
+        Month::of(self.saved_ms())
     }
 
     pub fn into_label(self, name: Name, version: Serial) -> Label {
@@ -168,7 +175,8 @@ impl Kind {
     /// Without what differs between a write and its retry.
     pub fn as_requested(&self) -> Self {
         match self.clone() {
-            Self::File(file) => {
+            Self::File(mut file) => {
+                file.headers.retain(|(name, _)| name != SAVED_HEADER);
                 Self::File(File { lock: file.lock.as_requested(), encryption: Vec::new(), ..file })
             }
             kind => kind,

@@ -47,19 +47,30 @@ impl Retention {
         version: Serial,
         claim: &Claim,
     ) -> Result<(), Failure> {
+        let Some(add_default) = self.owed_default(version, claim).await? else { return Ok(()) };
+        let (file, change) = ((&Name::of(&claim.entry.label), version), |it| Ok(add_default(it)));
+        self.change_lock(file, &Authority::default(), change).await
+    }
+
+    /// What adds its bucket's default to a file's lock, if the file is still to get that.
+    pub(super) async fn owed_default(
+        &self,
+        version: Serial,
+        claim: &Claim,
+    ) -> Result<Option<impl Fn(Lock) -> Lock + use<>>, Failure> {
         let label = &claim.entry.label;
         let (name, entry) = (Name::of(label), Metadata::of(label).map_err(CatalogueError::from)?);
+        let saved_ms = entry.saved_ms();
         if entry.kind.file().is_some_and(|file| file.lock.awaits_default())
             && let Some(rent) = entry.rent
             && let Some(BucketLock { default }) = self.lock_at(&name.bucket, version, rent).await?
-            && Lock::default().with_default(default, entry.modified_ms).until_ms() > now_ms()
+            && Lock::default().with_default(default, saved_ms).until_ms() > now_ms()
             && !self.catalogue.was_unlocked(version).await?
             && self.catalogue.lock(version).await?.awaits_default()
         {
-            let change = |lock: Lock| Ok(lock.with_default(default, entry.modified_ms));
-            return self.change_lock((&name, version), &Authority::default(), change).await;
+            return Ok(Some(move |lock: Lock| lock.with_default(default, saved_ms)));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// The Object Lock that a bucket had when a file was saved, as far as that can still be known.

@@ -62,7 +62,10 @@ impl Retention {
         if incomplete.is_some_and(|incomplete| incomplete.may_supersede(replaces)) {
             return Err(Failure::Incomplete);
         }
-        let mut lock = match change(old.lock) {
+        // A retention that came before a late default would otherwise take its place.
+        let owed = Box::pin(self.owed_default(file, &version.claim)).await?;
+        let owed = owed.filter(|_| change(old.lock).is_ok_and(|it| it.retention.is_some()));
+        let mut lock = match change(owed.map_or(old.lock, |add_default| add_default(old.lock))) {
             Ok(lock) if lock != old.lock || self.catalogue.doubts_lock(replaces, &lock) => lock,
             unchanged => return Ok(unchanged.map(drop)),
         };

@@ -194,6 +194,26 @@ async fn a_file_gets_that_default_although_the_settings_are_changed_first() {
 }
 
 #[tokio::test]
+async fn a_change_of_retention_that_comes_before_that_default_is_judged_against_it() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("second");
+    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    let no_pass = "UPDATE head SET unlocked_from = 0";
+    Site::Sqlite(home.join("catalogue.sqlite")).run_sql(no_pass).unwrap();
+    run(&standin, &home, async |store| {
+        let file = (&fixtures::bucket().key("plain"), settled_lock(store, &home).await.0);
+        let (a_day, now_ms) = ((RetentionMode::Governance, Period::Days(1)), metadata::now_ms());
+        let shorten = |lock: Lock| match lock.retention {
+            Some(_) => Err(Failure::ConditionFailed),
+            None => Ok(lock.with_default(Some(a_day), now_ms)),
+        };
+        let outcome = store.retention.change_lock(file, &Authority::default(), shorten).await;
+        assert!(matches!(outcome, Err(Failure::ConditionFailed)), "{outcome:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_file_gets_that_default_although_the_catalogue_is_lost_again_first() {
     let (standin, folder) = start(3).await;
     save_under_an_unread_default(&standin, folder.path(), &folder.path().join("second")).await;
