@@ -98,8 +98,13 @@ impl Reads {
         Ok(page)
     }
 
+    /// Clients resume what is listed. So it leaves out the uploads that an unread sector may have
+    /// ended, which cannot be completed.
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {
-        Ok(self.catalogue.list_uploads(query).await?)
+        let incomplete = self.catalogue.incomplete();
+        let mut page = self.catalogue.list_uploads(query).await?;
+        page.items.retain(|upload| !incomplete.is_some_and(|it| it.may_supersede(upload.serial)));
+        Ok(page)
     }
 
     pub async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>, Failure> {
