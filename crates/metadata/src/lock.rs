@@ -58,6 +58,15 @@ impl Lock {
         Self { retention: Some(Retention { mode, until }), is_default: true, ..self }
     }
 
+    /// Whether its retention lasts as long as another's, and is as hard to end.
+    pub fn covers(&self, other: &Self) -> bool {
+        let covers = |ours: Retention, theirs: Retention| {
+            ours.until >= theirs.until
+                && (ours.mode == theirs.mode || ours.mode == RetentionMode::Compliance)
+        };
+        other.retention.is_none_or(|theirs| self.retention.is_some_and(|ours| covers(ours, theirs)))
+    }
+
     /// Whether its file was saved while its bucket's default was unknown, and is to get that later.
     pub fn awaits_default(&self) -> bool {
         self.is_default && self.retention.is_none()

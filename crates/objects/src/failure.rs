@@ -29,6 +29,11 @@ pub enum Failure {
          earlier date, or ask whoever runs the gateway for more"
     )]
     TooLittleToLock(Credits),
+    #[error(
+        "a key with limits cannot give a file a shorter or weaker retention than its bucket's \
+         default; ask for the default's mode, or for no retention"
+    )]
+    BelowDefaultLock,
     /// Unlike the others, this comes after a write that was saved.
     #[error("renewal is on, but files that are near their end may not be renewed yet; try again")]
     NotYetRenewed,

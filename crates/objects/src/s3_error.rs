@@ -17,7 +17,7 @@ impl From<Failure> for S3Error {
             Failure::Revoked => S3ErrorCode::InvalidAccessKeyId,
             Failure::Contended => S3ErrorCode::ConditionalRequestConflict,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,
-            Failure::WouldOverwrite => S3ErrorCode::AccessDenied,
+            Failure::WouldOverwrite | Failure::BelowDefaultLock => S3ErrorCode::AccessDenied,
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::NoSuchBucket => S3ErrorCode::NoSuchBucket,
             Failure::BucketNotEmpty | Failure::BucketHasLocks => S3ErrorCode::BucketNotEmpty,

@@ -21,6 +21,7 @@ use catalogue::{
 };
 use fair::Permit;
 use futures::TryStreamExt;
+use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
@@ -76,6 +77,8 @@ struct Priced {
     intent: Intent,
     /// The condition that it came with, which may not be its intent's.
     asked: Option<Condition>,
+    /// The lock that it came with, if it is a file.
+    asked_lock: Lock,
     authority: Authority,
     kind: Kind,
     content: Content,
@@ -94,9 +97,11 @@ enum Start {
 
 impl Priced {
     fn unpriced(self) -> Write {
-        let Self { intent: Intent { name, basis, .. }, asked, mut kind, content, .. } = self;
+        let Self {
+            intent: Intent { name, basis, .. }, asked, asked_lock, mut kind, content, ..
+        } = self;
         if let Kind::File(file) = &mut kind {
-            file.lock = file.lock.as_requested();
+            file.lock = asked_lock.as_requested();
         }
         Write { name, kind, content, condition: asked, basis }
     }
@@ -269,12 +274,19 @@ impl Writes {
     }
 
     /// Gives a new file its bucket's default, and notes what it rests on.
-    async fn prepare(&self, write: &mut Write) -> Result<Premises, Failure> {
+    async fn prepare(&self, write: &mut Write, authority: &Authority) -> Result<Premises, Failure> {
         let mut premises = Premises::default();
         let Kind::File(file) = &mut write.kind else { return Ok(premises) };
-        if file.lock.retention.is_none() {
+        // Only a key that could remove the default may give a file less.
+        if file.lock.retention.is_none() || authority.limited_key().is_some() {
             let lock = self.reads.bucket_lock(&write.name.bucket, true).await?.unwrap_or_default();
-            file.lock = file.lock.with_default(lock.default, now_ms());
+            let default =
+                Lock { retention: None, ..file.lock }.with_default(lock.default, now_ms());
+            if default.covers(&file.lock) {
+                file.lock = default;
+            } else if !file.lock.covers(&default) {
+                return Err(Failure::BelowDefaultLock);
+            }
             premises.default_lock = Some(lock);
         }
         if let Content::Staged(bodies) = &write.content {
@@ -284,7 +296,8 @@ impl Writes {
     }
 
     async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
-        let mut premises = Box::pin(self.prepare(&mut write)).await?;
+        let asked_lock = write.kind.file().map(|file| file.lock).unwrap_or_default();
+        let mut premises = Box::pin(self.prepare(&mut write, &authority)).await?;
         let (fingerprint, asked) = (write.fingerprint(&premises), write.condition.clone());
         let Write { name, mut kind, content, mut condition, basis } = write;
         let place = self.in_flight.place_for(&name.bucket.tenant, &authority)?;
@@ -360,7 +373,7 @@ impl Writes {
             basis,
             premises,
         };
-        Ok(Priced { intent, asked, authority, kind, content, reused, set_aside, place })
+        Ok(Priced { intent, asked, asked_lock, authority, kind, content, reused, set_aside, place })
     }
 
     /// A client retries at another gateway mostly because the first has died. If the first attempt
