@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 
-use super::{Holder, TenantError, Tenants};
+use super::{Access, Holder, TenantError, Tenants};
 
 /// Tells one state of the file from the next, since every edit replaces the file.
 type Stamp = Option<[i64; 4]>;
@@ -33,6 +33,12 @@ impl Authority {
     pub fn limited_key(&self) -> Option<&str> {
         let (key_id, holder) = self.0.as_deref()?;
         (!holder.scope.is_unlimited()).then_some(key_id)
+    }
+
+    /// The key's id, if it is write-only.
+    pub fn depositor(&self) -> Option<&str> {
+        let (key_id, holder) = self.0.as_deref()?;
+        (holder.scope.access == Access::WriteOnly).then_some(key_id)
     }
 
     /// How much of something a request may see used. Keys with limits leave a quarter to owners.

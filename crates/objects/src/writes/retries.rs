@@ -129,7 +129,7 @@ impl Writes {
     }
 
     /// Whether so many bytes could be of a file that is sent again, and so cost no more than a copy.
-    /// Its turn decides that. The answer must not tell a write-only key a file's size or age.
+    /// Its turn decides that. The answer must not tell a write-only key of another's file.
     pub(super) async fn may_be_resent(
         &self,
         name: &Name,
@@ -138,8 +138,12 @@ impl Writes {
     ) -> Result<bool, Failure> {
         let Some(newest) = self.catalogue.version(name, None).await? else { return Ok(false) };
         Ok(newest.file().is_some_and(|file| {
-            authority.limited_key().is_some()
-                || (size_bytes <= file.size_bytes && self.is_recent(&newest))
+            size_bytes <= file.size_bytes
+                && match authority.depositor() {
+                    // It may repeat its own write at any time.
+                    Some(key) => file.depositor.as_deref() == Some(key),
+                    None => self.is_recent(&newest),
+                }
         }))
     }
 

@@ -8,13 +8,19 @@ use archive::planner::MAX_WAIT_FOR_PADS;
 use catalogue::{Catalogue, Site, fixtures};
 use metadata::charges::{Month, Period};
 use metadata::encryption::CustomerKey;
+use metadata::lock::{self, BucketLock, Lock};
 use metadata::names::{Name, Serial};
+use metadata::settings::Settings;
 use metadata::{File, Kind, now_ms};
-use objects::{Content, Failure, Part, Plan, Store, Write};
-use tenants::Authority;
+use objects::{Content, Failure, Options, Part, Plan, Query, Store, Write};
+use protocol::{Retention, RetentionMode, UnixTime};
+use tenants::{Access, Authority, Scope};
 
+use crate::doubts::save_and_hide;
 use crate::renewals::{claim_of, until};
-use crate::{contents, run, start, write};
+use crate::{contents, options_in, run, run_with, start, write};
+
+const DAY_MS: i64 = 24 * 3600 * 1000;
 
 fn name() -> Name {
     fixtures::bucket().key("file")
@@ -188,4 +194,120 @@ async fn the_md5_of_an_older_sse_c_file_is_hidden_after_a_restart() {
     let claim = run(&standin, &data_dir, async |store| claim_of(store, "file").await).await;
     let headers = metadata::saved_headers(&claim.entry.label);
     assert!(headers.iter().all(|(_, value)| value != md5), "the MD5 is in the clear");
+}
+
+fn hasty(home: &Path) -> Options {
+    Options { serve_incomplete_after_s: Some(0), ..options_in(home) }
+}
+
+fn with_default(mode: RetentionMode, days: i32) -> Kind {
+    let object_lock = Some(BucketLock { default: Some((mode, lock::Period::Days(days))) });
+    Kind::Settings(Settings { object_lock, ..Settings::default() }.into())
+}
+
+/// A new key for one bucket, and its id.
+fn limited_key(store: &Store, access: Access) -> (Authority, String) {
+    let scope = Scope { access, bucket: Some(name().bucket.name), ..Scope::default() };
+    let id = store.roster.edit(|tenants| tenants.issue_key("lab", scope)).unwrap().id;
+    (Authority::of(&id, store.roster.now().unwrap().holder(&id).unwrap()), id)
+}
+
+#[tokio::test]
+async fn a_late_default_counts_from_the_completion_of_a_long_upload() {
+    let (standin, folder) = start(3).await;
+    save_and_hide(&standin, folder.path(), "", with_default(RetentionMode::Compliance, 3)).await;
+    let home = folder.path().join("second");
+    run_with(&standin, hasty(&home), async |store| {
+        let upload = begin(store).await;
+        send(store, (upload, 1), b"more bytes").await;
+        let completed_ms = now_ms();
+        let earlier = format!("UPDATE uploads SET started_ms = {}", completed_ms - 2 * DAY_MS);
+        let sql = format!("{earlier}; UPDATE versions SET modified_ms = 0");
+        Site::Sqlite(home.join("catalogue.sqlite")).run_sql(&sql).unwrap();
+        complete(store, upload).await.unwrap();
+        standin.change(|world| world.lost.clear());
+
+        let file = store.reads.version(&name(), None).await.unwrap().unwrap();
+        assert_eq!(file.metadata.modified_ms, completed_ms - 2 * DAY_MS);
+        let until_ms = async || store.reads.lock(file.id).await.unwrap().until_ms();
+        until("the lock", async || until_ms().await > 0).await;
+        assert!(until_ms().await >= completed_ms + 3 * DAY_MS, "the lock is short");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_upload_that_an_unread_sector_may_have_ended_is_not_offered_for_resuming() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("first"), begin).await;
+    save_and_hide(&standin, folder.path(), "other", fixtures::file()).await;
+    shell(folder.path(), "mkdir second; cp -r first/uploads second");
+    run_with(&standin, hasty(&folder.path().join("second")), async |store| {
+        let listed = async || {
+            let page = store.reads.list_uploads(Query::all(name().bucket)).await.unwrap();
+            Vec::from_iter(page.items.into_iter().map(|it| it.serial))
+        };
+        let new = begin(store).await;
+        assert_eq!(listed().await, [new]);
+        standin.change(|world| world.lost.clear());
+        until("the older upload", async || listed().await.len() == 2).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_limited_key_cannot_give_a_file_less_than_its_buckets_default() {
+    use RetentionMode::{Compliance, Governance};
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        let (owner, (limited, _)) = (Authority::default(), limited_key(store, Access::ReadWrite));
+        let began_ms = now_ms();
+        let put = async |authority, (mode, days): (_, i64)| {
+            let until = UnixTime((began_ms + days * DAY_MS).cast_unsigned());
+            let lock = Lock { retention: Some(Retention { mode, until }), ..Lock::default() };
+            let write = Write::bare(name(), Kind::File(File { lock, ..File::default() }));
+            let pending = store.writes.write(write, authority).await.ok()?;
+            pending.clone().outcome().await.unwrap().unwrap();
+            let lock = store.reads.lock(pending.version).await.unwrap();
+            Some((lock.retention?.mode, (lock.until_ms() - began_ms) / DAY_MS))
+        };
+        for (default, authority, asked, given) in [
+            (Compliance, &limited, (Governance, 1), Some((Compliance, 30))),
+            (Compliance, &limited, (Compliance, 1), Some((Compliance, 30))),
+            (Compliance, &limited, (Compliance, 40), Some((Compliance, 40))),
+            (Compliance, &limited, (Governance, 40), None),
+            (Compliance, &owner, (Governance, 1), Some((Governance, 1))),
+            (Governance, &limited, (Compliance, 1), None),
+            (Governance, &limited, (Compliance, 40), Some((Compliance, 40))),
+        ] {
+            write(store, "", with_default(default, 30), None).await;
+            assert_eq!(put(authority, asked).await, given, "{asked:?} under {default:?}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn without_credit_a_limited_key_can_send_only_what_may_be_a_resend() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    run(&standin, &home, async |store| {
+        let [(editor, _), (depositor, id), (stranger, _)] =
+            [Access::ReadWrite, Access::WriteOnly, Access::WriteOnly]
+                .map(|access| limited_key(store, access));
+        write(store, "", Kind::Bucket, None).await;
+        let file = File { size_bytes: 10, depositor: Some(id), ..File::default() };
+        write(store, "file", Kind::File(file), Some(b"some bytes")).await;
+        let upload = begin(store).await;
+        let spend_all =
+            format!("UPDATE usage SET spent = {}", store.roster.now().unwrap().credit_of("lab").0);
+        Site::Sqlite(home.join("catalogue.sqlite")).run_sql(&spend_all).unwrap();
+        for (key, most_bytes) in [(editor, 10), (depositor, 10), (stranger, 0)] {
+            for size_bytes in [10, 11] {
+                let room = store.writes.stage_part(&name(), (upload, 1), size_bytes, &key).await;
+                assert_eq!(room.is_ok(), size_bytes <= most_bytes, "{size_bytes} of {most_bytes}");
+            }
+        }
+    })
+    .await;
 }
