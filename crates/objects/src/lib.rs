@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use archive::Archive;
 pub use catalogue::{
-    Basis, CatalogueError, Condition, Listed, PAGE_ITEMS, Part, Plan, Query, Version,
+    Basis, CatalogueError, Condition, Listed, PAGE_ITEMS, Page, Part, Plan, Query, Version,
 };
 use catalogue::{Catalogue, RunId};
 use client::Network;

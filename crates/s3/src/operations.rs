@@ -263,7 +263,7 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let mut page = self.objects(bucket.clone(), request.input).await?;
+        let mut page = self.objects(bucket.clone(), request.input, &request.headers).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
         Ok(S3Response::new(page))
@@ -281,7 +281,7 @@ impl S3 for Api {
             // Meanwhile the key may have been revoked, or a gap may have opened.
             self.bucket(&request, &request.input.bucket).await?;
         }
-        let mut page = self.objects_v2(bucket.clone(), request.input).await?;
+        let mut page = self.objects_v2(bucket.clone(), request.input, &request.headers).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(caller, &mut page.contents);
         Ok(S3Response::new(page))

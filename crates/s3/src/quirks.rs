@@ -72,6 +72,12 @@ pub(crate) fn overlooks_a_break(headers: &HeaderMap) -> bool {
     agent(headers).starts_with("aws-cli/2")
 }
 
+/// Whether the client is our own command, which heeds the header that counts unread sectors. Up to
+/// release 0.2.0 it gave no name, and every stock client gives one.
+pub(crate) fn heeds_unread_sectors(headers: &HeaderMap) -> bool {
+    ["", client::s3::USER_AGENT].contains(&agent(headers))
+}
+
 fn agent(headers: &HeaderMap) -> &str {
     text(headers, "user-agent").unwrap_or_default()
 }

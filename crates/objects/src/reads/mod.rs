@@ -138,7 +138,17 @@ impl Reads {
         (self.doubts_tags(version) && !self.allows_stale()).then_some(Failure::TagsInDoubt)
     }
 
+    /// It is refused while a sector is unread, whatever the operator allows. `sync --delete` would
+    /// delete a lab's own copy of each file that is missing, which may be the last.
     pub async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
+        match self.catalogue.incomplete() {
+            Some(_) => Err(Failure::Incomplete),
+            None => self.list_known_objects(query).await,
+        }
+    }
+
+    /// The same for a client that tells its user if files may be missing.
+    pub async fn list_known_objects(&self, query: Query) -> Result<Page, Failure> {
         self.check_complete()?;
         let list = || self.catalogue.list_objects(query.clone());
         let page = self.without_ended(list, |page| page.terms.clone()).await?;

@@ -39,7 +39,7 @@ pub(crate) async fn folder(
         ..Query::all(bucket.clone())
     };
     let (page, settings) =
-        (store.reads.list_objects(query).await?, store.reads.settings(&bucket).await?);
+        (store.reads.list_known_objects(query).await?, store.reads.settings(&bucket).await?);
     let deadline = Instant::now() + CHECK_TIMEOUT;
     let checker = HealthChecker::new(store.reads.reader().clone(), CHECK_TIMEOUT / 2);
     let checks = page.items.iter().map(|file| check(store, &checker, file, deadline));
