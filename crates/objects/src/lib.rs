@@ -16,6 +16,7 @@
 mod accounts;
 mod context;
 mod copies;
+mod deleted_buckets;
 mod expiry;
 mod failure;
 mod leadership;

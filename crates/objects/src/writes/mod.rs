@@ -22,7 +22,7 @@ use catalogue::{
 use fair::Permit;
 use futures::TryStreamExt;
 use metadata::lock::Lock;
-use metadata::names::{Name, Serial};
+use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
 use protocol::{Credits, DeletionId, Label, Receipt, SectorId, Sha256, Window};
@@ -43,6 +43,7 @@ use self::spool::{Sender, Spool};
 pub use self::spool::{Staged, Staging};
 use crate::accounts::Accounts;
 use crate::context::{Handles, Options};
+use crate::deleted_buckets::DeletedBuckets;
 use crate::failure::Failure;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
@@ -200,6 +201,7 @@ pub struct Writes {
     part_backlog: PartBacklog,
     spool: Spool,
     upload_notes: UploadNotes,
+    deleted_buckets: DeletedBuckets,
     is_read_only: bool,
 }
 
@@ -229,6 +231,10 @@ impl Writes {
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             upload_notes: UploadNotes::under(&options.shared_dir),
+            deleted_buckets: DeletedBuckets::beside(
+                &options.tenants_file,
+                handles.network.key().public(),
+            ),
             is_read_only: options.read_only,
         })
     }
@@ -277,6 +283,7 @@ impl Writes {
     async fn prepare(&self, write: &mut Write, authority: &Authority) -> Result<Premises, Failure> {
         let mut premises = Premises::default();
         let Kind::File(file) = &mut write.kind else { return Ok(premises) };
+        self.check_not_deleted_unread(&write.name.bucket).await?;
         // Only a key that could remove the default may give a file less.
         if file.lock.retention.is_none() || authority.limited_key().is_some() {
             let lock = self.reads.bucket_lock(&write.name.bucket, true).await?.unwrap_or_default();
@@ -293,6 +300,18 @@ impl Writes {
             premises.parts = bodies.iter().filter_map(Staged::part).collect();
         }
         Ok(premises)
+    }
+
+    /// Fails if an unread sector may hold the bucket's deletion, which a file would undo.
+    async fn check_not_deleted_unread(&self, bucket: &Bucket) -> Result<(), Failure> {
+        if let Some(incomplete) = self.catalogue.incomplete()
+            && let Some(deletion) = self.deleted_buckets.latest(bucket).await?
+            && incomplete.may_supersede(deletion)
+            && !self.catalogue.was_in_use_after(bucket, deletion).await?
+        {
+            return Err(Failure::Incomplete);
+        }
+        Ok(())
     }
 
     async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
@@ -460,7 +479,7 @@ impl Writes {
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
         let Priced { intent, authority, kind, mut content, reused, set_aside, place, .. } = write;
-        let Intent { name, charge, upload, part, .. } = intent;
+        let Intent { name, charge, upload, part, deletes_bucket, .. } = intent;
         let charge = charge - set_aside;
         let saved_ms = now_ms();
         let mut queued = content.take_place();
@@ -482,6 +501,9 @@ impl Writes {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
             };
+            if deletes_bucket {
+                self.deleted_buckets.note(&name.bucket, version).await?;
+            }
             // This is after the write has its serial, and the last point at which it can be refused.
             self.accounts.check_authority(&authority)?;
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
