@@ -1,4 +1,4 @@
-//! Open bugs of a catalogue that has not read a sector. See `journal/bug-what-an-unread-sector-costs.md`.
+//! A catalogue that has not read a sector. See `journal/bug-what-an-unread-sector-costs.md`.
 
 use objects::Query;
 
@@ -7,7 +7,6 @@ use super::renewals::claim_of;
 use super::*;
 
 #[tokio::test]
-#[should_panic(expected = "a deleted bucket took a file")]
 async fn a_bucket_whose_deletion_is_unread_takes_no_file() {
     let (standin, folder) = start(3).await;
     save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
@@ -42,7 +41,6 @@ async fn a_file_is_read_by_name_although_a_sector_of_other_names_is_unread() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a listing lacks a saved file")]
 async fn a_listing_is_whole_or_refused_although_stale_answers_are_allowed() {
     let (standin, folder) = start(3).await;
     save_and_hide(&standin, folder.path(), "other", fixtures::file()).await;
