@@ -13,6 +13,7 @@ use ledger::{Answers, Ledger, PageId};
 use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
+use protocol::calls::history::{HasBlock, ShowStamp};
 use protocol::calls::{
     directory::*, faults::*, lanes::*, node::*, question::*, release::*, report::*, tails::*,
     traffic::*, verifier::*, witness::*,
@@ -44,6 +45,8 @@ const CALLS: &[fn(&[u8])] = &[
     call::<CallBack>,
     call::<AncestorOf>,
     call::<ReadHeight>,
+    call::<HasBlock>,
+    call::<ShowStamp>,
     call::<Dial>,
     call::<LacksShare>,
     call::<ListAwaited>,

@@ -323,6 +323,38 @@ async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_out
 }
 
 #[tokio::test]
+async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
+    let rig = three_nodes().start().await;
+    let (verifiers, gateway) = (rig.verifiers(), &rig.gateways()[0]);
+    let acknowledged = roll_back(&rig).await;
+    join_all(rig.nodes().iter().map(Process::kill)).await;
+    verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
+    gateway.empty_data_dir();
+    gateway
+        .write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() });
+    let starts = || gateway.log().matches("caught up, and serving").count();
+    let before = starts();
+    join_all(verifiers.iter().chain([gateway]).map(Process::restart)).await;
+    wait_for("the gateway to serve from the fork", async || starts() > before).await;
+
+    join_all(verifiers.iter().chain([gateway]).map(Process::kill)).await;
+    swap(&rig, &EVERYTHING, "fork", "latest");
+    _ = fs::remove_file(gateway.data_dir.join("log-mark.json"));
+    let before = starts();
+    join_all(rig.processes().iter().map(Process::restart)).await;
+    let refuses = async || {
+        assert_eq!(starts(), before, "it serves from the fork's catalogue");
+        gateway.log().contains("this catalogue ran on a fork")
+    };
+    wait_for("the gateway to refuse its catalogue", refuses).await;
+    let listing = tokio::time::timeout(BRIEFLY, rig.s3().list(BUCKET, "")).await;
+    assert!(!listing.is_ok_and(|it| it.is_ok()));
+    gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..gateway.config() });
+    rig.restart_gateway(Process::empty_data_dir).await;
+    acknowledged.assert_it_stands(&rig).await;
+}
+
+#[tokio::test]
 async fn a_verifier_whose_secrets_are_not_mounted_exits_and_changes_nothing() {
     let rig = three_nodes().start().await;
     let verifiers = rig.verifiers();

@@ -8,6 +8,7 @@ ALTER TABLE head ADD COLUMN unlocked_from INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN reviewed_through INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN served_in INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE head ADD COLUMN doubted_before INTEGER NOT NULL DEFAULT 0;
+ALTER TABLE head ADD COLUMN last_blocks BLOB;
 UPDATE head SET doubted_before = (SELECT coalesce(max(paid) + 1, 0) FROM (
     SELECT paid FROM dues WHERE bucket = 0 AND lapsed = 1
     UNION ALL SELECT listed_paid FROM locks WHERE doubted = 1

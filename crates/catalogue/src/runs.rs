@@ -20,6 +20,10 @@ pub struct RunId(pub(crate) i64);
 impl RunId {
     /// Stands for a read-only gateway. No run has this id, so it can begin no write.
     pub const READ_ONLY: Self = Self(-1);
+
+    pub fn number(self) -> u64 {
+        self.0.cast_unsigned()
+    }
 }
 
 /// What a starting gateway says of itself.

@@ -32,7 +32,9 @@ CREATE TABLE head (
     -- The last window in which a gateway that held the lease is known to have served from it.
     served_in INTEGER NOT NULL DEFAULT 0,
     -- Files that are paid for only until before this window are in doubt: see doubts.rs.
-    doubted_before INTEGER NOT NULL DEFAULT 0
+    doubted_before INTEGER NOT NULL DEFAULT 0,
+    -- The blocks of the ledger from which it was last brought up to date: see log_marks.rs.
+    last_blocks BLOB
 ) STRICT;
 INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
 

@@ -34,6 +34,7 @@ const BEATS_AT: u64 = 48;
 const JOINED_AT: u64 = 56;
 /// Two leases under which only holders of the lock have answered, with all before them outwaited.
 const SOLE_LEASES_AT: [u64; 2] = [64, 72];
+const STAMPS_AT: u64 = 80;
 
 pub struct Witness {
     file: File,
@@ -60,6 +61,17 @@ impl Witness {
 
     pub fn is_shared(&self) -> bool {
         self.is_shared
+    }
+
+    /// The last run that was level here, and the count of its last stamp.
+    pub fn last_stamp(&self) -> Option<(u64, u64)> {
+        let run = self.word(RUN_AT).filter(|run| *run != 0)?;
+        Some((run, self.word(STAMPS_AT).unwrap_or_default()))
+    }
+
+    /// For a witness that is from a snapshot of the machine. It then vouches for no catalogue.
+    pub fn dismiss(&self) -> Result<()> {
+        Ok(self.file.write_all_at(&0_u64.to_le_bytes(), RUN_AT)?)
     }
 
     pub(crate) fn saw_beats(&self, beats: i64) -> io::Result<()> {
@@ -156,6 +168,12 @@ impl Catalogue {
         if begun.is_ok() && witness.saw_sole_leases([lease; 2]).is_ok() {
             _ = self.witness.set(witness);
         }
+    }
+
+    /// Comes before a stamp with this count is shown to anyone.
+    pub fn witness_stamp(&self, count: u64) -> Result<()> {
+        let note = |it: &Witness| it.file.write_all_at(&count.to_le_bytes(), STAMPS_AT);
+        Ok(self.witness.get().map_or(Ok(()), note)?)
     }
 
     /// The lease under which the catalogue has every acknowledged write, if the witness shows one.

@@ -209,6 +209,19 @@ pub enum CatchUpError {
     Leased,
     #[error("the other gateways on this catalogue see another `shared_dir` or `tenants_file`")]
     Apart,
+    #[error(
+        "this catalogue ran on a fork of the ledger, so it would hide saved files. Stop its gateways, \
+         and move catalogue.sqlite* away or give PostgreSQL an empty database. It is then rebuilt"
+    )]
+    Forked,
+    #[error(
+        "the ledger has not reached the blocks that this catalogue has seen, as after a fork, or else {0}"
+    )]
+    AheadOfLedger(NoAnswer),
+    #[error(
+        "this machine was put back to a snapshot, so the gateway must catch up before it answers"
+    )]
+    PutBack,
 }
 
 /// Why reading back had to stop. No such cause says anything about a sector.

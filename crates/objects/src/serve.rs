@@ -59,6 +59,11 @@ impl Store {
         repeat!(jobs, "quorum", Duration::ZERO, self.leadership => try_to_reach_quorum);
         repeat!(jobs, "unheeded", self.handles.profile.slot(), self.leadership => publish_unheeded);
         note_duplicates(self);
+        let own_witness = witness.as_ref().and_then(|it| it.try_clone().ok());
+        let until_put_back = async {
+            self.leadership.until_put_back().await;
+            insist(|| async { own_witness.as_ref().map_or(Ok(()), Witness::dismiss) }).await;
+        };
         let working = async {
             match catch_up(self, open, witness).await {
                 Ok(lease) => {
@@ -74,6 +79,7 @@ impl Store {
             why = working => why,
             () = self.leadership.send_heartbeats() => "the other gateways took this one for dead",
             why = self.until_catalogue_is_lost() => why,
+            () = until_put_back => "its machine was put back to a snapshot",
         }
     }
 
@@ -91,6 +97,9 @@ async fn catch_up(
     witness: Option<Witness>,
 ) -> Result<LeaseId, &'static str> {
     let known = store.leadership.next_members().await;
+    if let Some(witness) = &witness {
+        insist(|| store.leadership.check_witness(witness)).await;
+    }
     let is_intact = match &witness {
         Some(witness) if witness.is_shared() => {
             insist(|| store.handles.catalogue.vouch(witness, store.handles.run)).await;

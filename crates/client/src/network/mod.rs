@@ -5,6 +5,7 @@ mod certify;
 mod committee;
 mod demand;
 mod floor;
+mod history;
 mod lanes;
 mod submit;
 mod tails;

@@ -10,6 +10,7 @@ mod membership;
 mod probe;
 mod read_lease;
 mod readiness;
+mod stamps;
 
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -26,6 +27,7 @@ use self::probe::Probe;
 use self::read_lease::Confirmations;
 pub use self::read_lease::LeaseQuestion;
 use self::readiness::QuorumChecks;
+use self::stamps::Stamps;
 use crate::context::Handles;
 
 /// This gateway's standing among the others with its key.
@@ -51,6 +53,7 @@ pub struct Leadership {
     heard_from_quorum: Mutex<Option<Instant>>,
     quorum_checks: QuorumChecks,
     probe: Probe,
+    stamps: Stamps,
 }
 
 impl Leadership {
@@ -71,6 +74,7 @@ impl Leadership {
             heard_from_quorum: Mutex::default(),
             quorum_checks: QuorumChecks::default(),
             probe: Probe::default(),
+            stamps: Stamps::default(),
         }
     }
 }

@@ -138,7 +138,8 @@ impl Leadership {
         let Confirmations { rounds_begun, latest, in_step_at, .. } = &self.confirmations;
         let round = rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
         let failed = |error: &_| tracing::warn!(%error, "cannot confirm the lease");
-        let Ok(Some(said)) = self.confirm_once().await.inspect_err(failed) else { return false };
+        let confirmed = try_join(self.confirm_once(), self.check_memory()).await;
+        let Ok((Some(said), ())) = confirmed.inspect_err(failed) else { return false };
         if said.currency != Currency::Aged {
             *lock(in_step_at) = Some(Instant::now());
         }

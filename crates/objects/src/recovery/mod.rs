@@ -242,6 +242,8 @@ impl Recovery {
         }
         // Pieces are sent before their save begins. A backup must not be past one and lack its note.
         tokio::join!(self.saves.those_begun_are_over(), self.archive.until_duplicates_are_noted());
+        self.leadership.check_memory().await?;
+        self.catalogue.set_last_blocks(self.network.last_blocks()).await?;
         Ok(self.catalogue.move_bookmark(self.run, progress).await?)
     }
 
@@ -410,8 +412,14 @@ impl Recovery {
         witness: Option<&Witness>,
         is_intact: bool,
     ) -> Result<(), CatchUpError> {
+        let is_forked =
+            self.network.are_of_a_fork(self.catalogue.last_blocks().await?, ASK_TIMEOUT);
+        if is_forked.await.map_err(CatchUpError::AheadOfLedger)? {
+            return Err(CatchUpError::Forked);
+        }
         let following = self.leadership.take_lease(witness, is_intact).await?;
         let first_tick = self.tick_of_a_quorum().await?.after(1);
+        self.catalogue.set_last_blocks(self.network.last_blocks()).await?;
         self.catalogue.number_from(first_tick).await?;
         let outwait =
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));

@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod faults;
+pub mod history;
 pub mod lanes;
 pub mod node;
 pub mod question;

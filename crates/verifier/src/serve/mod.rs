@@ -1,6 +1,7 @@
 //! Every call that a verifier answers.
 
 mod call_back;
+mod history;
 mod lanes;
 mod ration;
 mod uplink;
@@ -115,6 +116,8 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
         .route(|_, _, _: GetRelease| async { Release::current() })
         .route(confirm_lease)
+        .route(history::has_block)
+        .route(history::show_stamp)
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ledger::{Answers, Ledger};
 use protocol::calls::directory::DirectoryChanges;
+use protocol::calls::history::{HasBlock, ShowStamp};
 use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
@@ -107,6 +108,8 @@ impl Verifiers {
             .or_else(|| request.hold(|_: Collect| None))
             .or_else(|| request.hold(|_: Commit| None))
             .or_else(|| request.serve(|HasLostHistory| false))
+            .or_else(|| request.serve(|_: HasBlock| Some(true)))
+            .or_else(|| request.serve(|ShowStamp(shown)| Some(shown)))
             .or_else(|| {
                 request.serve(|CertifyCommittee| Some(self.sign(seat, ledger.committee().clone())))
             })
