@@ -13,7 +13,7 @@ use daemon::lock;
 use metadata::names::Serial;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::{SectorId, Window};
+use protocol::{SectorId, Tick, Window};
 
 use super::sql::{Db, all, changes, exists, first, run};
 use super::{Catalogue, Result, doubts, serials};
@@ -136,6 +136,18 @@ impl Catalogue {
             run(db, "UPDATE gaps SET horizon = ?1 WHERE horizon = 0", (horizon.0,))
         };
         self.db.write(write).await
+    }
+
+    /// Notes that these sectors, whose gaps are accepted, took nothing from these ticks on.
+    pub async fn lower_horizons(&self, closed: &[(SectorId, Tick)]) -> Result<()> {
+        let lower = |db: Db, (sector, tick): (SectorId, Tick)| {
+            let sql = "UPDATE gaps SET horizon = ?2 WHERE sector = ?1 AND horizon > ?2";
+            run(db, sql, (sector.0, serials::at_tick(tick).0))
+        };
+        for batch in closed.chunks(GAPS_PER_WRITE).map(<[_]>::to_vec) {
+            self.db.write(move |db| batch.iter().try_for_each(|it| lower(db, *it))).await?;
+        }
+        Ok(())
     }
 }
 

@@ -197,6 +197,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "gaps", slot * GAP_RETRY_INTERVAL_SLOTS, store.recovery => retry_gaps);
     // One that did not wait for the lead would do nothing, and then sleep for a whole window.
     let window = store.handles.profile.window();
+    repeat!(jobs, "serials", window, store.leadership => advance_serials, store.leadership);
     repeat!(jobs, "usage", window, store.accounts => save_usage, store.leadership);
     repeat!(jobs, "usage_copy", window, store.retention => refresh_usage, store.leadership);
     repeat!(jobs, "terms", window, store.retention => sweep_terms, store.leadership);

@@ -79,6 +79,15 @@ impl Leadership {
         }
     }
 
+    /// Keeps serials in step with the ledger's time, by which a rebuild dates a sector that it cannot
+    /// read. The lease is kept after the tick is read, so a successor still counts from a later one.
+    pub(crate) async fn advance_serials(&self) -> Result<(), CatchUpError> {
+        let Some(&lease) = self.lease.get() else { return Ok(()) };
+        let tick = self.network.time().await?.tick;
+        self.submit_for_lease(Action::KeepLease(lease)).await?;
+        Ok(self.catalogue.number_from(tick).await?)
+    }
+
     /// Only the first call counts, since a run saves under one lease.
     pub(crate) fn open_sectors(self: &Arc<Self>, lease: LeaseId) {
         if self.saving_under.set(lease).is_ok() {

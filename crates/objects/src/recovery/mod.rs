@@ -9,6 +9,7 @@
 //! So is a sector whose lane does not close, unless the catalogue is known to be intact.
 
 mod doubts;
+mod horizons;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -138,6 +139,7 @@ impl Recovery {
                 "going into service with an incomplete catalogue: some names are unknown"
             );
             self.catalogue.accept_gaps().await?;
+            self.lower_horizons(&gaps, &survey.sectors).await?;
         }
         self.catalogue.forget_runs(retired).await?;
         self.upload_notes.restore(&self.catalogue).await
@@ -338,7 +340,8 @@ impl Recovery {
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let narrow = |gap: Gap, mut attempt: Attempt| async move {
+        let latest = gaps.iter().filter_map(|gap| gap.horizon).max();
+        let narrow = |mut gap: Gap, mut attempt: Attempt| async move {
             if (attempt.is_given_up || !attempt.unread.is_empty())
                 && let Some(sector) = own.iter().find(|it| it.id == gap.sector)
                 && self.has_every_batch_of(sector).await?
@@ -348,6 +351,10 @@ impl Recovery {
             }
             // An intact catalogue has every write that was acknowledged since it went into service.
             attempt.is_given_up &= !is_intact || gap.horizon.is_some();
+            if attempt.is_given_up {
+                // Later entries that share its pieces are given up with it, and have gaps too.
+                gap.horizon = gap.horizon.and(latest);
+            }
             self.narrow_gap(gap, attempt).await
         };
         self.read_back(gaps, narrow).await?;

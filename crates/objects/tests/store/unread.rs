@@ -86,3 +86,33 @@ async fn a_copy_that_was_in_flight_at_a_crash_puts_only_its_own_key_in_doubt() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_file_from_after_an_unread_sector_had_to_close_is_not_doubted() {
+    let (standin, folder) = start(3).await;
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let profile = &standin.genesis.profile;
+    for (key, window) in [("meanwhile", profile.open_windows), ("later", profile.open_windows + 4)]
+    {
+        let tick = protocol::Tick((window * profile.window_slots).into());
+        standin.change(|world| (world.window, world.tick) = (protocol::Window(window), tick));
+        let save =
+            async |store: &Store| write(store, key, fixtures::file(), Some(b"more bytes")).await;
+        run(&standin, &folder.path().join("first"), save).await;
+    }
+    standin.change(|world| {
+        world.window = world.window.after(1);
+        world.tick = protocol::Tick((world.window.0 * profile.window_slots).into());
+    });
+    let (home, later) = (folder.path().join("second"), [Some(b"more bytes".to_vec())]);
+    accept_the_gap(&standin, &home).await;
+    for lost_sectors in [vec![], vec![sector]] {
+        run_with(&standin, Options { lost_sectors, ..options_in(&home) }, async |store| {
+            for key in ["file", "meanwhile"] {
+                assert!(store.reads.version(&fixtures::bucket().key(key), None).await.is_err());
+            }
+            assert_eq!(contents(store, &["later"]).await.0, later);
+        })
+        .await;
+    }
+}
