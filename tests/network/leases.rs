@@ -1,17 +1,20 @@
 //! A gateway that has lost its key to another catalogue, and cannot hear of that.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
 use client::Network;
 use futures::future::join_all;
 use net::Router;
-use protocol::Peer;
+use protocol::calls::history::{ShowStamp, Stamp};
 use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Leeway};
+use protocol::{Peer, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use tokio::time::timeout;
 
+use crate::damage::three_nodes;
 use crate::gateway_faults::{copy_files, halt_ledger};
 use crate::gateways::{first_answer, s3api_at};
 use crate::s3::{assert_refused, config};
@@ -216,6 +219,34 @@ async fn a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer(
     .await;
     first_answer(&rig.s3(), "key").await.unwrap();
     the_first_gateway_gives_no_stale_answer(&rig).await;
+}
+
+/// A process cannot be put back here, so the test shows the verifiers a stamp from its future.
+#[tokio::test]
+async fn a_gateway_that_has_been_further_than_it_remembers_catches_up_before_it_answers() {
+    let rig = three_nodes().start().await;
+    let (gateway, bytes) = (&rig.gateways()[0], random_bytes(1000));
+    rig.save("key", &bytes).await;
+    let config: gateway::Config = gateway.config();
+    let network = Network::open(&config.network_file, &daemon::load_key(&config.key_file).unwrap());
+    let run = u64::from_le_bytes(fs::read(witness_of(gateway)).unwrap()[8..16].try_into().unwrap());
+    let (network, stamp) = (network.unwrap(), Stamp { run, count: 1 << 40, nonce: 0 });
+    let call = ShowStamp(Signed::new(stamp, &network.genesis().key, network.key()));
+    gateway.freeze().await;
+    for verifier in &rig.verifiers() {
+        network.client().call(&peer_of(verifier), &call, PATIENCE).await.unwrap();
+    }
+    gateway.resume();
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+    let log = gateway.log();
+    let (_, since) = log.split_once("starting again: its machine").expect("it answered at once");
+    assert!(since.contains("reading back") && !since.contains("so reads are served"));
+}
+
+fn witness_of(gateway: &Process) -> PathBuf {
+    let open_files = fs::read_dir(format!("/proc/{}/fd", gateway.pid().unwrap().as_raw_nonzero()));
+    let mut paths = open_files.unwrap().filter_map(|it| it.ok()?.path().read_link().ok());
+    paths.find(|path| path.to_string_lossy().starts_with("/dev/shm/lanternvault-")).unwrap()
 }
 
 /// The other price: a known rival takes over without waiting for a verifier that it cannot reach.
