@@ -1,6 +1,8 @@
 //! Several gateways on one catalogue, any of which may die.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
@@ -436,6 +438,43 @@ async fn a_gateway_that_sees_other_parts_or_other_tenants_is_kept_out() {
         let before = complaints();
         wait_for("a complaint", async || complaints() > before).await;
         assert_refused(rig.s3_at(1).list(BUCKET, "").await, (503, "ServiceUnavailable"));
+    }
+}
+
+#[tokio::test]
+async fn so_is_one_that_has_a_copy_of_the_tenants_folder_or_a_bare_mount_point() {
+    let rig = pair(false).await;
+    let (stray, shared) = (&rig.gateways()[1], config(&rig));
+    let tenants_file = rig.path("tenants.toml");
+    for extension in ["toml", "id"] {
+        let [from, to] =
+            [&shared.tenants_file, &tenants_file].map(|it| it.with_extension(extension));
+        fs::copy(from, to).unwrap();
+    }
+    let count = |words| stray.log().matches(words).count();
+    let (starts, complaints) = (count("caught up"), count("another `shared_dir`"));
+    stray.reconfigure(|config: &mut gateway::Config| config.tenants_file = tenants_file).await;
+    let complains = async || {
+        assert_eq!(count("caught up"), starts, "it serves from a copy");
+        count("another `shared_dir`") > complaints + 4
+    };
+    wait_for("complaints", complains).await;
+
+    // A link to another file system stands in for a mount.
+    let (mount_point, device) = (rig.path("mounted"), |it: &Path| it.metadata().unwrap().dev());
+    let mut places = ["/dev/shm", "/var/tmp"].map(Path::new).into_iter();
+    let disk = tempfile::tempdir_in(places.find(|it| device(it) != device(&stray.dir)).unwrap());
+    let disk = disk.unwrap();
+    std::os::unix::fs::symlink(&disk, &mount_point).unwrap();
+    stray.reconfigure(|it: &mut gateway::Config| it.shared_dir = Some(mount_point.clone())).await;
+    wait_for("the folder to be used", async || disk.path().join("folder.owner").exists()).await;
+    stray.kill().await;
+    fs::remove_file(&mount_point).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+    let run = rig.cli(["gateway", "run", "--config", &stray.file("config.toml")].map(String::from));
+    let is_used = wait_for("its exit", async || mount_point.read_dir().unwrap().count() > 0);
+    tokio::select! {
+        ran = run => ran.fails_with("no disk is mounted"),
+        () = is_used => panic!("it uses a bare mount point"),
     }
 }
 

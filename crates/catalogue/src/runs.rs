@@ -137,6 +137,11 @@ impl Catalogue {
         self.db.write_soon(move |db| run(db, sql, (ours.0, reach as i64))).await
     }
 
+    pub async fn set_folders(&self, ours: RunId, folders: String) -> Result<()> {
+        let sql = "UPDATE runs SET folders = ?2 WHERE id = ?1";
+        self.db.write_soon(move |db| run(db, sql, (ours.0, &folders))).await
+    }
+
     /// Retires a run, unless it has got in touch with the verifiers by now.
     pub async fn retire_if_cut_off(&self, ours: RunId, peer: RunId) -> Result<()> {
         let write = move |db: Db| {

@@ -10,6 +10,7 @@ mod jobs;
 mod keys;
 mod lock;
 mod metrics;
+mod mounts;
 mod paths;
 mod pid_file;
 mod process;
@@ -27,6 +28,7 @@ pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;
 pub use metrics::{registered, registry, serve_metrics};
+pub use mounts::Mounts;
 pub use paths::{is_mount_point, refuse_tilde};
 pub use pid_file::PidFile;
 pub use process::{

@@ -19,11 +19,13 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::sharing::read_ids;
 use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCESS_LOG_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const FOLDERS_INTERVAL: Duration = Duration::from_millis(250);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 const RENOUNCE_PATIENCE: Duration = Duration::from_secs(3);
@@ -113,6 +115,7 @@ async fn serve(
     catalogue_witness: Option<Witness>,
     stop: &CancellationToken,
 ) -> Result<&'static str, Error> {
+    config.check_shared_dir_is_mounted()?;
     let newcomer = config.newcomer(owner).map_err(Error::Shared)?;
     let mut registry = daemon::registry();
     let mut jobs = Jobs::new(&mut registry);
@@ -186,6 +189,7 @@ async fn serve(
     }
     if !config.is_alone() {
         store.share_marks(&witness);
+        report_folders(config, &store, &mut jobs);
     }
     let why = tokio::select! {
         why = store.serve(&mut jobs, catalogue_witness, || server.open(store.clone())) => why,
@@ -196,6 +200,15 @@ async fn serve(
         _ = timeout(RENOUNCE_PATIENCE, store.leadership.leave_no_leeway()).await;
     }
     Ok(why)
+}
+
+/// Lets a gateway that starts learn whether it has our folders.
+fn report_folders(config: &Config, store: &Arc<Store>, jobs: &mut Jobs) {
+    let shared = (config.id_files(), store.clone());
+    jobs.repeat("folders", FOLDERS_INTERVAL, move || {
+        let (files, store) = shared.clone();
+        async move { store.report_folders(daemon::blocking(move || read_ids(&files)).await?).await }
+    });
 }
 
 /// Fails while the ledger can still go back to an earlier release, which does not know this question.

@@ -1,14 +1,17 @@
 //! What follows from a configuration for the gateways that share a catalogue.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use catalogue::{Link, Newcomer, Site, Witness};
+use daemon::{FileError, Mounts};
 use tempfile::NamedTempFile;
 
 use crate::Config;
+
+const OWNER_FILE: &str = "folder.owner";
 
 impl Config {
     pub(crate) fn shared_dir(&self) -> &Path {
@@ -55,16 +58,35 @@ impl Config {
         let mut folders = String::new();
         if !self.is_alone() {
             DirBuilder::new().recursive(true).mode(0o700).create(self.shared_dir())?;
-            folders += &mark(&self.shared_dir().join("folder.id"))?;
-            folders += &mark(&self.tenants_file.with_extension("id"))?;
+            if !self.read_only {
+                self.id_files().iter().try_for_each(|file| write_new_id(file))?;
+                folders = read_ids(&self.id_files())?;
+            }
         }
         Ok(Newcomer { owner: owner.into(), post, folders })
+    }
+
+    /// Each start writes new ids into these files. A gateway that then reads the same has the same
+    /// folders, by whatever path, and not copies of them.
+    pub(crate) fn id_files(&self) -> [PathBuf; 2] {
+        [self.shared_dir().join("folder.id"), self.tenants_file.with_extension("id")]
+    }
+
+    /// Fails if `shared_dir` is unused only because its file system is not mounted.
+    pub(crate) fn check_shared_dir_is_mounted(&self) -> Result<(), FileError> {
+        let Some(folder) = &self.shared_dir else { return Ok(()) };
+        let mounts = Mounts::beside(&self.data_dir.join("shared"));
+        if !folder.join(OWNER_FILE).exists() {
+            mounts.check(folder)?;
+        }
+        mounts.note(folder);
+        Ok(())
     }
 
     /// Whether `shared_dir` is this owner's, as it becomes if it is nobody's yet. A gateway deletes
     /// every spooled part that its own catalogue does not know.
     pub(crate) fn claims_shared_dir(&self, owner: &str) -> io::Result<bool> {
-        Ok(self.is_alone() || write_once(&self.shared_dir().join("folder.owner"), owner)? == owner)
+        Ok(self.is_alone() || write_once(&self.shared_dir().join(OWNER_FILE), owner)? == owner)
     }
 
     pub(crate) fn is_alone(&self) -> bool {
@@ -72,9 +94,15 @@ impl Config {
     }
 }
 
-/// Random text, which is the same for everyone who sees the same folder, by whatever path.
-fn mark(file: &Path) -> io::Result<String> {
-    write_once(file, &hex::encode(rand::random::<[u8; 16]>()))
+/// It is written in place, so that a gateway can start on a full disk.
+fn write_new_id(file: &Path) -> io::Result<()> {
+    let mut file =
+        File::options().write(true).create(true).truncate(false).mode(0o600).open(file)?;
+    file.write_all(hex::encode(rand::random::<[u8; 16]>()).as_bytes())
+}
+
+pub(crate) fn read_ids(files: &[PathBuf]) -> io::Result<String> {
+    files.iter().map(|file| fs::read(file).map(hex::encode)).collect()
 }
 
 /// Returns what the first writer wrote.

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalogue::{Run, Witness};
+use catalogue::{CatalogueError, Run, Witness};
 use daemon::Jobs;
 use futures::future::OptionFuture;
 use protocol::LeaseId;
@@ -44,6 +44,15 @@ impl Store {
             let catalogue = catalogue.upgrade();
             Box::pin(async move { catalogue?.pool_log_marks(held, replaced).await.ok() })
         });
+    }
+
+    /// Brings this run's [`catalogue::Newcomer::folders`] up to date.
+    pub async fn report_folders(&self, folders: String) -> Result<(), CatalogueError> {
+        let ours = self.handles.run;
+        if self.leadership.members().iter().any(|run| run.id == ours && run.folders != folders) {
+            self.handles.catalogue.set_folders(ours, folders).await?;
+        }
+        Ok(())
     }
 
     /// Catches up, and then serves until this run must end. It returns why, and a new run must then
