@@ -190,17 +190,11 @@ async fn reads_outlast_any_halt() {
 /// A snapshot of a machine with its memory has the witness too. The halt keeps the gateway from
 /// catching up first. See `journal/bug-snapshot-with-memory.md`.
 #[tokio::test]
-#[should_panic(expected = "a stale answer")]
 async fn a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer() {
     let rig = Setup::default().start().await;
     let (gateway, snapshot) = (&rig.gateways()[0], rig.path("snapshot"));
     rig.save("key", &random_bytes(1000)).await;
-    let open_files =
-        fs::read_dir(format!("/proc/{}/fd", gateway.pid().unwrap().as_raw_nonzero())).unwrap();
-    let witness = open_files
-        .filter_map(|it| it.ok()?.path().read_link().ok())
-        .find(|path| path.to_string_lossy().starts_with("/dev/shm/lanternvault-"))
-        .unwrap();
+    let witness = witness_of(gateway);
     let copy = || {
         copy_files(&gateway.data_dir, &snapshot);
         fs::read(&witness).unwrap()
@@ -210,15 +204,19 @@ async fn a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer(
     for verifier in &rig.verifiers() {
         wait_for_leeway(&rig, verifier, true).await;
     }
-    halt_ledger(&rig);
+    let paused = halt_ledger(&rig);
     rig.restart_gateway(|gateway| {
         gateway.empty_data_dir();
         copy_files(&snapshot, &gateway.data_dir);
         fs::write(&witness, memory).unwrap();
     })
     .await;
-    first_answer(&rig.s3(), "key").await.unwrap();
+    let has_decided =
+        async || gateway.log().contains("put back to a snapshot") || rig.read("key").await.is_ok();
+    wait_for("the gateway to answer, or to refuse", has_decided).await;
     the_first_gateway_gives_no_stale_answer(&rig).await;
+    paused.iter().for_each(Process::resume);
+    assert!(first_answer(&rig.s3(), "new").await.is_some(), "a stale answer");
 }
 
 /// A process cannot be put back here, so the test shows the verifiers a stamp from its future.
