@@ -23,8 +23,25 @@ It is also believed if an earlier build has already made it the local backup. Su
 
 ## A catalogue that ran on the fork
 
-The guide says to empty it, and `promises unwiped` keeps it. In its first run the gateway then refused everything, and logged without end that too few verifiers had answered. That message misleads, and is not fixed.
+The guide says to empty it, and `promises unwiped` keeps it. In its first run the gateway then refused everything, and logged without end that too few verifiers had answered.
 That run demanded that uploads resume, and failed. The scenario now judges two minutes of answers, and then follows the guide. A second model checked the change.
 
-**The second run failed too, and this bug is open.** That time the gateway served from the fork's catalogue, and listed 66 keys. Once it had been emptied it listed 112. So such a catalogue can give wrong answers, and the guide's step is the only guard.
-The checkers also object to answers from the fork itself, which the scenario forces, and we have not told the two kinds apart.
+The second run failed too. That time the gateway served from the fork's catalogue, and listed 66 keys. Once it had been emptied it listed 112.
+
+**The cause.** A catalogue's bookmark names sectors by their ids, and a fork gives the same ids to other sectors. So the bookmark had passed sectors of the true ledger that the catalogue had never read.
+
+**The fix.** The catalogue notes the last block from which each verifier answered its gateway, at a start and whenever the bookmark moves. Before a gateway takes the key's lease, it asks whether those blocks are on the log, with `verifier/has-block/1`.
+If f+1 are not, it answers nothing, leaves the lease alone, and logs that the catalogue must be emptied.
+
+| rejected | why |
+|---|---|
+| Keep the verifiers' marks in a lone gateway's catalogue too | The verifiers would exit on seeing them, and each write would need one more commit |
+| Compare each passed sector's data root with the ledger's | That is millions of questions, and says nothing of sectors that were still open |
+| Read everything back into the same catalogue | The two histories can give one serial, or one certificate's name, to different things |
+| Empty the catalogue automatically | It has the only receipts of what was saved on the fork |
+
+**The test** is `a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied`.
+
+**The cost.** A start takes one more round trip, and the catalogue has one more column, which is written every eight slots.
+
+**What remains.** Verifiers cannot tell if they run release 0.2, have deleted the blocks of that height, or have since passed a handover that began a new chain. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.

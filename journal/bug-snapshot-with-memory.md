@@ -1,15 +1,21 @@
-# A gateway that is put back with its memory gives stale answers
+# A gateway that was put back with its memory gave stale answers
 
-**This bug is open.** A model found it by reading the code, and we reproduced it by putting back a gateway's `data_dir` and its witness together. A file that was saved after the snapshot gave 404.
+**Found by** a model, by reading the code. We reproduced it by putting back a gateway's `data_dir` and its witness together. A file that was saved after the snapshot gave 404.
 
 **The cause.** A gateway takes its catalogue for whole if its witness in `/dev/shm` agrees, and the ledger still has the witness's lease. A snapshot of a running machine with its memory satisfies both, unless the gateway has restarted since.
 
-| considered | why it does not help |
+**The fix.** Only something outside the machine can tell, so the verifiers now witness the gateway. With each confirmation of its lease, a run shows them a signed stamp whose count rises, with `verifier/stamp/1`. Each replies with the highest that it has of that run.
+A gateway that is given a stamp which it does not remember making answers nothing, dismisses its witness, and starts again. It makes the same check before it moves its bookmark, and a start checks its witness's last count. A liar cannot forge a stamp.
+
+| rejected | why |
 |---|---|
 | A better place for the witness | Such a snapshot also resumes the process, which never looks at its witness again |
 | Watch for a jump of the clock | No stale answer may rest on a clock |
-| Verifiers report the lease's latest receipt with each confirmation | Only 2f+1 are sure to include an honest signer, and reads must go on with f+1. Outside a halt it would work, and it has not been built |
+| Verifiers report the lease's latest receipt | A gateway cannot tell its own future's receipts from those of the others on its catalogue |
 
-After such a return, stop the gateway before it takes requests, and give it an empty catalogue.
+**The tests** are `a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer` and `a_gateway_that_has_been_further_than_it_remembers_catches_up_before_it_answers`. No real machine was put back: the second test makes the later stamp itself.
 
-**The test** is `a_gateway_whose_memory_is_put_back_with_its_disk_gives_no_stale_answer`, which is expected to fail.
+**The cost.** Each confirmation takes one signature, and one more call to each verifier beside the first. A verifier keeps up to 64 stamps for each caller.
+
+**What remains.** Reads must go on with f+1 verifiers, so only the first f+1 replies count. The return goes unnoticed if each of those lies, runs release 0.2, has restarted since the gateway's last stamp, or heard nothing from it after the snapshot.
+So after such a return it is still safest to stop the gateway before it takes requests, and give it an empty catalogue.

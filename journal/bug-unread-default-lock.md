@@ -28,4 +28,4 @@ The tests are `a_file_gets_that_default_although_the_catalogue_is_lost_again_fir
 
 Files that release 0.2 let escape have no such mark, and stay unlocked. So does a file that has waited for over an eighth of a term, if its bucket's settings have been changed since.
 
-A late default is counted from the file's date, which is the start of its upload. So it is short by the time that the upload took. An independent tester, a model, found that by reading, and it has no test yet.
+For a while a late default [was short by the time that the upload took](bug-late-default-lock-is-short.md).
