@@ -82,11 +82,18 @@ impl Expiry {
 
     /// Whether the ledger knows that some of a version's bytes are lost, and it has no better copy.
     pub(crate) async fn is_lost(&self, version: Serial, known: &Ends) -> Result<bool, Failure> {
+        // Another job may move it during the search, which then finds nothing better.
+        Ok(self.rests_on_a_lost_piece(version, known).await?
+            && self.turn_to_better_copy(version).boxed().await? != Search::Moved
+            && self.rests_on_a_lost_piece(version, known).await?)
+    }
+
+    async fn rests_on_a_lost_piece(&self, version: Serial, known: &Ends) -> Result<bool, Failure> {
         let Some(claim) = self.catalogue.claim(version).await? else { return Ok(false) };
         for piece in &claim.pieces {
             let lane = LaneId { sector: piece.place.sector, segment: piece.place.index };
             if self.soundness_of(lane, known).await? == Some(Soundness::Lost) {
-                return Ok(self.turn_to_better_copy(version).boxed().await? != Search::Moved);
+                return Ok(true);
             }
         }
         Ok(false)
