@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use client::{LogWitness, NoAnswer};
 use futures::future::join_all;
-use protocol::calls::question::Now;
+use protocol::calls::question::{Locate, Now, SectorsOf};
 use protocol::calls::witness::LogMark;
-use protocol::{Committee, Peer, SecretKey, Signed};
+use protocol::{Action, Committee, Peer, SecretKey, SectorId, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::backups::hurry_checkpoints;
 use crate::damage::three_nodes;
 use crate::divergence::start_with;
+use crate::gateways::first_answer;
 use crate::restores::Acknowledged;
 use crate::verifiers::wait_until_it_answers;
 
@@ -326,8 +327,17 @@ async fn the_latest_secrets_alone_bring_the_ledger_back_from_a_fork_that_has_out
 async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
     let rig = three_nodes().start().await;
     let (verifiers, gateway) = (rig.verifiers(), &rig.gateways()[0]);
-    let acknowledged = roll_back(&rig).await;
-    join_all(rig.nodes().iter().map(Process::kill)).await;
+    // The fork will have no nodes, without which it could close no lane.
+    gateway.kill().await;
+    close_all_sectors(&rig).await;
+    copy_aside(&rig, &EVERYTHING, "snapshot").await;
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    let bytes = random_bytes(1000);
+    rig.save("file", &bytes).await;
+    rig.wait_until_sealed().await;
+    join_all(rig.processes().iter().map(Process::kill)).await;
+    swap(&rig, &EVERYTHING, "latest", "snapshot");
     verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
     gateway.empty_data_dir();
     gateway
@@ -351,7 +361,25 @@ async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
     assert!(!listing.is_ok_and(|it| it.is_ok()));
     gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
-    acknowledged.assert_it_stands(&rig).await;
+    assert!(first_answer(&rig.s3(), "file").await == Some(bytes));
+}
+
+/// Closes the sectors of a gateway that is stopped.
+async fn close_all_sectors(rig: &Rig) {
+    let config: gateway::Config = rig.gateways()[0].config();
+    let key = daemon::load_key(&config.key_file).unwrap();
+    let network = client::Network::open(&config.network_file, &key).unwrap();
+    let owned = SectorsOf { owner: key.public(), from: SectorId(0) };
+    wait_for("the sectors to close", async || {
+        let mut are_closed = true;
+        for id in network.ask_until(Committee::quorum, &owned, PATIENCE).await.unwrap().sectors {
+            _ = network.submit(Action::CloseSector(id)).await;
+            are_closed &=
+                network.ask(&Locate(id), PATIENCE).await.unwrap().is_none_or(|it| !it.open);
+        }
+        are_closed
+    })
+    .await;
 }
 
 #[tokio::test]
