@@ -36,3 +36,4 @@ The gateway pays for such a batch again once in each run, until the sector is na
 
 A backup that an earlier build made has no headers. A snapshot of the bare device may lack them too, but [nodes now sync the certificate](bug-certificate-was-not-on-the-nodes.md) before the lab has its answer.
 A lab's old receipt for any rescued file still names the lost segment, and reads it only while the old disk lasts.
+`a_rescued_files_old_receipt_reads_it_once_the_backup_is_gone` is expected to fail.

@@ -45,3 +45,4 @@ If f+1 are not, it answers nothing, leaves the lease alone, and logs that the ca
 **The cost.** A start takes one more round trip, and the catalogue has one more column, which is written every eight slots.
 
 **What remains.** Verifiers cannot tell if they run release 0.2, have deleted the blocks of that height, or have since passed a handover that began a new chain. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.
+`a_catalogue_of_a_fork_hides_no_file_although_the_verifiers_cannot_tell` is expected to fail.

@@ -20,3 +20,4 @@ While a sector is unread, the gateway lists every sector that is near its end. S
 ## What remains
 
 A gateway may die after it has saved a tombstone again, and before it has written that down. If no gateway then runs until the first copy has ended, which is normally six months later, and the catalogue is lost too, the rebuild doubts files needlessly. That errs towards an error, and loses nothing.
+The rebuild finds the new copies, but only the gateway that made them knew that they were all that were due. `a_rebuild_doubts_no_entry_that_was_saved_again_just_before_a_crash` is expected to fail.

@@ -19,3 +19,4 @@ A gateway that is given a stamp which it does not remember making answers nothin
 
 **What remains.** Reads must go on with f+1 verifiers, so only the first f+1 replies count. The return goes unnoticed if each of those lies, runs release 0.2, has restarted since the gateway's last stamp, or heard nothing from it after the snapshot.
 So after such a return it is still safest to stop the gateway before it takes requests, and give it an empty catalogue.
+`a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted` is expected to fail.

@@ -16,3 +16,5 @@ When every single put was dated by its start, the tester showed a mirror missing
 
 **What is left.** If another write to the key overlaps the upload, the date follows that write, and an edit before it can still be missed. One date cannot be both before that edit, for `sync`, and after that write, for the clients that order versions by date. `an_upload_is_dated_before_an_edit_although_another_write_overtakes_it` is expected to fail.
 An edit can likewise be missed during a put whose key is read meanwhile, or that replaces a file while several gateways run, since they do not know of each other's reads.
+There the date would have to be before the edit, for `sync`, and after a later read, for a mirror. `so_is_a_put_whose_key_is_read_meanwhile` is expected to fail.
+We see only two ways out, and have built neither. Refusing such an upload would make its client send the edited file, but a key that is read often could never be replaced. Holding reads back until the upload ends would stop them for hours.

@@ -189,6 +189,18 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_h
     assert_eq!(usage(rig), charged);
 }
 
+/// See `journal/bug-backup-before-the-certificate.md`.
+#[tokio::test]
+#[should_panic(expected = "the old receipt reads nothing")]
+async fn a_rescued_files_old_receipt_reads_it_once_the_backup_is_gone() {
+    let scene = Scene::start().await;
+    let survivor = scene.strand().await;
+    scene.wait_until_all_are_saved_again().await;
+    survivor.kill().await;
+    let read = scene.rig.read_by_receipt(&scene.early[0]).await;
+    assert!(read.is_ok(), "the old receipt reads nothing");
+}
+
 #[tokio::test]
 async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue() {
     let scene = Scene::start().await;

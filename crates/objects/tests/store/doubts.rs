@@ -372,3 +372,49 @@ async fn a_new_usage_file_has_the_doubts_of_its_catalogue() {
         run(&standin, &folder.path().join("third"), assert_is_doubted).await;
     }
 }
+
+/// These verifiers have no log to ask. See `journal/bug-checkpoint-of-a-fork.md`.
+#[tokio::test]
+#[should_panic(expected = "a saved file is hidden")]
+async fn a_catalogue_of_a_fork_hides_no_file_although_the_verifiers_cannot_tell() {
+    let ((fork, elsewhere), (standin, folder)) = (start(3).await, start(3).await);
+    let forked = elsewhere.path().join("gateway");
+    for _ in 0..2 {
+        run(&fork, &forked, async |_| ()).await;
+    }
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let found = run(&standin, &forked, async |store| contents(store, &["file"]).await.0).await;
+    assert!(found[0].is_some(), "a saved file is hidden");
+}
+
+/// The gateway died before it had written its usage file. See `journal/bug-needless-doubts.md`.
+#[tokio::test]
+#[should_panic(expected = "a needless doubt")]
+async fn a_rebuild_doubts_no_entry_that_was_saved_again_just_before_a_crash() {
+    let (standin, folder) = start(3).await;
+    let [home, before] = ["gateway", "kept"].map(|name| folder.path().join(name));
+    let settings = Kind::Settings(Settings { renewal_off: true, ..Settings::default() }.into());
+    let sector = run(&standin, &home, async |store| {
+        write(store, "", settings, None).await;
+        claim_of(store, "").await.record.place.sector
+    })
+    .await;
+    copy_files(folder.path(), &before);
+    let saved_again = format!("settings WHERE ends > {}", super::renewals::make_due(&standin).0);
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    run(&standin, &home, async |_| {
+        until("a copy", async || site.count(&saved_again) == Some(1)).await
+    })
+    .await;
+    copy_files(&before, folder.path());
+    end_only(&standin, sector);
+    run(&standin, &folder.path().join("rebuilt"), async |store| {
+        let shown = store.reads.settings_to_show(&fixtures::bucket()).await;
+        assert!(!matches!(shown, Err(Failure::SettingsInDoubt)), "a needless doubt");
+    })
+    .await;
+}

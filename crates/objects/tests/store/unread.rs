@@ -27,6 +27,29 @@ async fn a_bucket_whose_deletion_is_unread_takes_no_file() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a deleted bucket took a file")]
+async fn nor_does_it_at_a_gateway_with_a_tenants_folder_of_its_own() {
+    let (standin, folder) = start(3).await;
+    let standby = folder.path().join("standby");
+    super::doubts::copy_files(folder.path(), &standby);
+    save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let sector = run(&standin, &folder.path().join("first"), async |store| {
+        write(store, "", Kind::Deletion, None).await;
+        claim_of(store, "").await.record.place.sector
+    })
+    .await;
+    standin.change(|world| _ = world.lost.insert(sector));
+    let hasty =
+        Options { serve_incomplete_after_s: Some(0), ..options_in(&standby.join("gateway")) };
+    run_with(&standin, hasty, async |store| {
+        let put = Write::bare(fixtures::bucket().key("new"), fixtures::file());
+        let outcome = store.writes.write(put, &Authority::default()).await;
+        assert!(outcome.is_err(), "a deleted bucket took a file");
+    })
+    .await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "a sound file is unavailable")]
 async fn a_file_is_read_by_name_although_a_sector_of_other_names_is_unread() {
     let (standin, folder) = start(3).await;

@@ -177,6 +177,28 @@ async fn an_upload_is_dated_before_an_edit_although_another_write_overtakes_it()
     .await;
 }
 
+/// An open bug, which the README lists.
+#[tokio::test]
+#[should_panic(expected = "it is dated after the edit")]
+async fn so_is_a_put_whose_key_is_read_meanwhile() {
+    let ((standin, folder), owner) = (start(3).await, Authority::default());
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        let mut body = store.writes.stage(&name(), 10, &owner).await.unwrap();
+        let edited_ms = now_ms();
+        store.writes.note_read(&name());
+        until("the next second", async || now_ms() / 1000 > edited_ms / 1000).await;
+        body.write(b"more bytes").unwrap();
+        let content = Content::Staged(vec![body.finish()]);
+        let put =
+            store.writes.write(Write { content, ..Write::bare(name(), fixtures::file()) }, &owner);
+        let date_ms = put.await.unwrap().outcome().await.unwrap().unwrap().unwrap();
+        assert!(date_ms <= edited_ms, "it is dated after the edit");
+    })
+    .await;
+}
+
 /// An open bug, which the README lists. The entry is as release 0.2.0 saved it for rclone.
 #[tokio::test]
 #[should_panic(expected = "the MD5 is in the clear")]
