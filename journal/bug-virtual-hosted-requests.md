@@ -23,6 +23,14 @@ So the gateway takes the names in its certificate, and also learns each tenant's
 **What is left.** The first request through a host can be the very same in both styles, so a gateway that is told nothing must err one way or the other. Each way has a test that is expected to fail.
 
 - A bucket that the tenant never had, before an endpoint that it never used and that does not begin with `s3.`, is read as path-style: `a_misspelt_bucket_is_refused_before_an_endpoint_that_was_never_used`.
-- An endpoint that is named like a bucket gets 400: `nor_is_that_of_a_gateway_without_tls_or_host_names`. If the lab has also used the name above it, only `host_names` ends that, since a refusal is better than a write to the wrong bucket: `nor_is_it_once_the_lab_has_used_the_name_above_it`.
+- An endpoint that is named like a bucket gets 400: `nor_is_that_of_a_gateway_without_tls_or_host_names`. If the bucket is older than the lab's first listing there, and the lab has also used the name above it, only `host_names` or the certificate ends that. A path-style client that was given the bucket's URL sends the very same requests, and a refusal is better than a write to the wrong bucket: `nor_if_the_bucket_is_older_than_the_lab_s_use_of_that_endpoint`.
 
 Asking DNS for a wildcard record could tell the two apart. We rejected it, since the gateway would look up names that its clients choose.
+
+## One request shut an endpoint
+
+That fix caused a bug. A lab made the bucket `data` through `data.lab.test`, and sent one request to `lab.test`. Its endpoint then gave 400 for good, and by the code it would have done so even with that name in the certificate.
+
+A host is now settled if it showed itself as an endpoint while nothing suggested a bucket, since it was then nobody's URL for one. A name in the certificate is settled too. Later buckets and hosts cast no doubt on it. The test is `nor_is_it_once_the_lab_has_used_the_name_above_it`.
+
+The cost is that of naming the host in `host_names`: a virtual-hosted client at `lab.test` is no longer refused for the one bucket `data`.

@@ -104,3 +104,11 @@ class Ambiguous(Hosts):
         at("data.lab.test", "path").create_bucket(Bucket="data")
         self.assert_works("lab.test")
         self.assert_works("data.lab.test")
+        self.assert_harmless("data.lab.test", "data")
+        self.assert_harmless("lab.test", self.bucket)
+
+    def test_the_same_for_an_older_bucket(self) -> None:
+        self.s3.create_bucket(Bucket="data")
+        at("data.lab.test", "path").list_objects_v2(Bucket="data")
+        self.assert_works("lab.test")
+        self.assert_works("data.lab.test")

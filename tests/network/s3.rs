@@ -117,9 +117,14 @@ async fn nor_is_that_of_a_gateway_without_tls_or_host_names() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "seems to name the bucket data")]
 async fn nor_is_it_once_the_lab_has_used_the_name_above_it() {
     boto(&three_nodes().start().await, "hosts.Ambiguous.test_such_an_endpoint_below_another").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "seems to name the bucket data")]
+async fn nor_if_the_bucket_is_older_than_the_lab_s_use_of_that_endpoint() {
+    boto(&three_nodes().start().await, "hosts.Ambiguous.test_the_same_for_an_older_bucket").await;
 }
 
 #[tokio::test]

@@ -30,6 +30,9 @@ const MAX_ENDPOINTS_PER_SIGNER: usize = 64;
 const MAX_NAME_BYTES: usize = 253;
 /// Marks a host that has only been used. It may yet name a bucket, but so may any name below it.
 const BELOW: &str = "+";
+/// Marks a host that was an endpoint while nothing suggested a bucket. It was nobody's URL for a
+/// bucket, so what the tenant does later casts no doubt on it.
+const SETTLED: &str = "=";
 
 /// The host names that are known to mean the gateway itself, and not a bucket.
 pub struct Endpoints {
@@ -53,9 +56,10 @@ impl Api {
             return Ok(());
         }
         let known = self.endpoints.read(caller).await;
-        let mut is_endpoint = known.contains(&host)
-            || is_plainly_path_style(attempt)
-            || self.endpoints.is_certified(&host);
+        let is_settled =
+            known.contains(&format!("{SETTLED}{host}")) || self.endpoints.is_certified(&host);
+        let mut is_endpoint = is_settled || known.contains(&host) || is_plainly_path_style(attempt);
+        let mut is_doubtful = false;
         for (name, rest) in readings(&host) {
             let bucket = Bucket { tenant: caller.tenant.clone(), name: name.into() };
             // The answer must not tell of a bucket that the caller cannot see.
@@ -63,7 +67,8 @@ impl Api {
             let is_bucket = may_see && self.store.reads.has_ever_had(&bucket).await?;
             let is_below = is_in_use(&known, rest);
             // A path-style client may have been given a bucket's URL, so no request outweighs this.
-            let is_sure = self.endpoints.configured.contains(rest) || (is_bucket && is_below);
+            let is_sure =
+                self.endpoints.configured.contains(rest) || (is_bucket && is_below && !is_settled);
             let is_likely = is_bucket || is_below || rest == "localhost" || rest.starts_with("s3.");
             if is_sure || (is_likely && !is_endpoint) {
                 let listing = if is_sure {
@@ -78,11 +83,15 @@ impl Api {
                      the host to `host_names`"
                 ));
             }
+            is_doubtful |= is_likely;
             // Otherwise this bucket would put in doubt the very endpoint through which it was made.
             is_endpoint |=
                 attempt.operation == "CreateBucket" && attempt.path.as_bucket() == Some(name);
         }
         if !caller.is_anonymous() {
+            if is_endpoint && !is_doubtful {
+                self.endpoints.learn(caller, format!("{SETTLED}{host}")).await;
+            }
             let name = if is_endpoint { host } else { format!("{BELOW}{host}") };
             self.endpoints.learn(caller, name).await;
         }
@@ -108,8 +117,11 @@ impl Endpoints {
         let learned = lock(&self.learned);
         let own = || signers(caller).filter_map(|signer| learned.get(&signer));
         let is_below = |names| readings(host).iter().any(|(_, rest)| is_in_use(names, rest));
+        let has = |name: &str| own().any(|it| it.contains(name));
         self.configured.contains(host)
-            || (own().any(|it| it.contains(host)) && !own().chain([&self.configured]).any(is_below))
+            || (has(host)
+                && !is_below(&self.configured)
+                && (!own().any(is_below) || has(&format!("{SETTLED}{host}"))))
     }
 
     /// All the caller's endpoints, with those that other gateways have learned.
@@ -133,7 +145,8 @@ impl Endpoints {
         {
             let mut learned = lock(&self.learned);
             let names = learned.entry(signer).or_default();
-            let alike = names.iter().filter(|it| it.starts_with(BELOW) == host.starts_with(BELOW));
+            let kind = |name: &str| [BELOW, SETTLED].map(|mark| name.starts_with(mark));
+            let alike = names.iter().filter(|it| kind(it) == kind(&host));
             if alike.count() >= MAX_ENDPOINTS_PER_SIGNER || !names.insert(host.clone()) {
                 return;
             }
