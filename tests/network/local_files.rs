@@ -1,8 +1,11 @@
 //! `get` destroys nothing that is saved nowhere, and no command vouches for what it has not checked.
 
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::fs;
 
-use rig::{BUCKET, Ran, Rig, binary, wait_for};
+use protocol::{Credits, Profile};
+use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, report};
@@ -164,4 +167,109 @@ async fn an_rm_is_recorded_although_the_lab_s_first_receipt_is_still_on_its_way(
     intercepted(&rig, &["get", FOLDERS[0], "copy", KEEPING], remove_meanwhile).await.ok();
     rig.cli(["get", FOLDERS[1], "out"]).await.ok();
     assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
+}
+
+#[tokio::test]
+async fn an_rm_is_recorded_for_a_version_that_a_renewal_made_since_its_listing() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let renew_first = |line: &str| {
+        if line.starts_with("DELETE") {
+            let mut renew = rig.command(binary()).into_std();
+            assert!(renew.args(["renew", FOLDERS[0], KEEPING]).status().unwrap().success());
+        }
+        Verdict::Carry
+    };
+    intercepted(&rig, &["rm", "s3://lab/data/gone", KEEPING], renew_first).await.ok();
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
+}
+
+#[tokio::test]
+async fn a_key_for_a_folder_does_not_take_the_file_of_that_name_for_deleted() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    rig.cli(["put", "data/notes", FOLDERS[0], KEEPING]).await.ok();
+    let issue = ["access-key", "issue", "s3://lab/data/", "--read-write", "--for=1d", "--json"];
+    let key: Value = rig.cli(issue).await.json();
+    let with_that_key = async |name| {
+        let mut command = rig.command(binary());
+        command.env("AWS_ACCESS_KEY_ID", key["access_key_id"].as_str().unwrap());
+        command.env("AWS_SECRET_ACCESS_KEY", key["secret_access_key"].as_str().unwrap());
+        let ran = Ran::of(command.args([name, FOLDERS[0], KEEPING, "--accept-deletions"])).await;
+        assert!(!ran.stderr.contains("recorded the deletion"), "{name}: {}", ran.stderr);
+        ran
+    };
+    with_that_key("receipts").await.ok();
+    wait_for("a clean audit", async || with_that_key("audit").await.succeeded).await;
+    assert_eq!(report(&rig)["files"].as_array().unwrap().len(), 2);
+
+    rig.cli(["rm", "-r", FOLDERS[0], KEEPING]).await.ok();
+    rig.cli(["get", "kept/lab", "out"]).await.ok();
+    assert_eq!(read(&rig, "out/data"), "monday");
+}
+
+#[tokio::test]
+async fn get_leaves_a_file_whose_only_receipt_has_ended() {
+    let profile = Profile { open_windows: 1, term_windows: 4, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    rig.cli(["renewal", "s3://lab", "off"]).await.ok();
+    write(&rig, "data/notes", "monday");
+    rig.cli(["put", "data", FOLDERS[0]]).await.ok();
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 2).await;
+
+    write(&rig, "later/notes", "tuesday");
+    rig.cli(["put", "later", FOLDERS[0]]).await.ok();
+    let ran = rig.cli(["get", FOLDERS[0], "data"]).await;
+    assert_eq!(read(&rig, "data/notes"), "monday");
+    assert_names(&ran, "not shown to be kept");
+}
+
+#[tokio::test]
+async fn get_replaces_a_file_that_an_earlier_receipt_can_bring_back() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    write(&rig, "later/notes", "tuesday");
+    rig.cli(["put", "later", FOLDERS[0], KEEPING]).await.ok();
+    rig.cli(["get", FOLDERS[0], "data", KEEPING]).await.ok();
+    assert_eq!(read(&rig, "data/notes"), "tuesday");
+}
+
+#[tokio::test]
+async fn a_refusal_does_not_let_put_or_rm_act_with_another_tenant_s_key() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    write(&rig, "data/notes", "theirs");
+    let (put, mut theirs) = (["put", "data", FOLDERS[0]], rig.command(binary()));
+    theirs.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(theirs.args(put)).await.ok();
+
+    for args in [put, ["rm", "s3://lab/data/notes", "--tenant=other"]] {
+        let refusals = Cell::new(0);
+        let refuse_twice = |line: &str| match line.contains("quote=")
+            && refusals.replace(refusals.get() + 1) < 2
+        {
+            true => Verdict::Answer(503, "ServiceUnavailable"),
+            false => Verdict::Carry,
+        };
+        let ran = intercepted(&rig, &args, refuse_twice).await;
+        assert_eq!(rig.read("data/notes").await.unwrap(), "monday");
+        assert_names(&ran, "this access key belongs to");
+    }
+}
+
+#[tokio::test]
+async fn receipts_and_rm_outlast_a_proxy_that_has_lost_the_gateway() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    for name in ["receipts", "rm"] {
+        let spoilt = RefCell::new(BTreeSet::new());
+        let spoil_each_once = |line: &str| match ["list-type=", "ends=", "DELETE"]
+            .into_iter()
+            .find(|it| line.contains(it))
+        {
+            Some(kind) if spoilt.borrow_mut().insert(kind) => Verdict::Answer(502, ""),
+            _ => Verdict::Carry,
+        };
+        intercepted(&rig, &[name, "s3://lab/data/notes", KEEPING], spoil_each_once).await.ok();
+    }
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
 }

@@ -80,12 +80,14 @@ impl S3Error {
         matches!(self, Self::Answered { code, .. } if code == "SlowDown")
     }
 
-    /// Whether the link broke, or was so full that the gateway gave up waiting for a body. A proxy
-    /// whose own link to the gateway broke answers 502 or 504.
+    /// Whether the link broke, or was so full that the gateway gave up waiting for a body.
     pub fn is_cut_off(&self) -> bool {
-        matches!(self, Self::Broken(_))
-            || self.has_code("RequestTimeout")
-            || FROM_A_PROXY.into_iter().any(|status| self.has_status(status))
+        matches!(self, Self::Broken(_)) || self.has_code("RequestTimeout") || self.is_from_a_proxy()
+    }
+
+    /// Whether a proxy says that its own link to the gateway broke.
+    pub fn is_from_a_proxy(&self) -> bool {
+        FROM_A_PROXY.into_iter().any(|status| self.has_status(status))
     }
 
     pub(super) fn has_code(&self, wanted: &str) -> bool {

@@ -1,6 +1,7 @@
 //! Listing buckets and files.
 
 use jiff::Timestamp;
+use percent_encoding::percent_decode_str;
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Method, S3Action};
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,67 @@ struct Bucket {
     name: String,
 }
 
+#[derive(Deserialize)]
+struct VersionsPage {
+    #[serde(rename = "$value")]
+    items: Vec<VersionsItem>,
+}
+
+#[derive(Deserialize)]
+enum VersionsItem {
+    #[serde(rename_all = "PascalCase")]
+    Version {
+        key: String,
+        version_id: String,
+    },
+    NextKeyMarker(String),
+    NextVersionIdMarker(String),
+    #[serde(other)]
+    Other,
+}
+
+pub(super) fn parse_version(id: &str) -> Option<u64> {
+    u64::from_str_radix(id, 16).ok()
+}
+
 impl S3 {
+    /// Tells `found` the key and the number of each version under `prefix`, apart from deletions,
+    /// for as long as it returns true.
+    pub async fn each_version(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        mut found: impl FnMut(String, u64) -> bool,
+    ) -> Result<(), S3Error> {
+        let decoded = |key: &str| percent_decode_str(key).decode_utf8_lossy().into_owned();
+        let (mut after_key, mut after_version) = (String::new(), String::new());
+        loop {
+            let mut query = vec![("encoding-type", "url"), ("prefix", prefix), ("versions", "")];
+            if !after_key.is_empty() {
+                query.extend([("key-marker", &*after_key), ("version-id-marker", &after_version)]);
+                query.sort_unstable();
+            }
+            let url = self.sign(Method::Get, self.bucket(bucket, "")?.base_url().clone(), &query);
+            after_key.clear();
+            for item in parse_xml::<VersionsPage>(&self.look_up(url).await?)?.items {
+                match item {
+                    VersionsItem::Version { key, version_id } => {
+                        let version = parse_version(&version_id).ok_or(S3Error::Malformed)?;
+                        if !found(decoded(&key), version) {
+                            return Ok(());
+                        }
+                    }
+                    VersionsItem::NextKeyMarker(key) => after_key = decoded(&key),
+                    VersionsItem::NextVersionIdMarker(version) => after_version = version,
+                    VersionsItem::Other => {}
+                }
+            }
+            if after_key.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     /// The names of this tenant's buckets.
     pub async fn buckets(&self) -> Result<Vec<String>, S3Error> {
         let url = self.sign(Method::Get, self.endpoint.clone(), &[]);

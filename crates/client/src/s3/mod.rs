@@ -280,16 +280,18 @@ impl S3 {
         send(self.http.delete(url), PATIENCE).await.map(drop)
     }
 
-    /// The same, with an id that the tombstone keeps.
+    /// The same, with an id that the tombstone keeps. Gives the tombstone's version, if one was made.
     pub async fn delete_with_id(
         &self,
         bucket: &str,
         key: &str,
         id: DeletionId,
-    ) -> Result<(), S3Error> {
+    ) -> Result<Option<u64>, S3Error> {
         let id = &id.to_string();
         let url = self.file_url(Method::Delete, bucket, key, &[], &[(DELETION_ID_HEADER, id)])?;
-        send(self.http.delete(url).header(DELETION_ID_HEADER, id), PATIENCE).await.map(drop)
+        let answer = send(self.http.delete(url).header(DELETION_ID_HEADER, id), PATIENCE).await?;
+        let version = answer.headers().get("x-amz-version-id");
+        Ok(version.and_then(|id| list::parse_version(id.to_str().ok()?)))
     }
 
     /// The ids of a name's latest deletions. The request names none, so a gateway can show only an

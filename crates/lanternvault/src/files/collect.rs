@@ -23,7 +23,7 @@ use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked, exclusion};
 use super::progress::Progress;
 use super::receipt::check_file_with_key;
-use super::retry::despite_refusals;
+use super::retry::despite_proxy_errors;
 use super::transfer::{TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
@@ -118,9 +118,13 @@ impl Collect {
         drawer.check_gateway(&s3).await?;
         let upkeep = Upkeep::if_named(&self.options.trust).await.context(NO_VERIFIERS)?;
         // A file that is saved between these two must not look as if it were missing.
-        let kept = drawer.own(place);
-        let files = despite_refusals(async || place.listed(&s3).await).await;
-        let files = files.with_context(|| place.to_string())?;
+        let mut kept = drawer.own(place);
+        let listing = despite_proxy_errors(async || place.survey(&s3).await).await;
+        let (all, reached) = listing.with_context(|| place.to_string())?;
+        let files = Place::only_files(all);
+        if reached != *place && kept.files.remove(&place.key).is_some_and(|own| !own.is_deleted) {
+            note(format_args!("warning: skipping the file {place}, which this key does not reach"));
+        }
         let collector = Collector {
             versions: place.versions(&s3).await?,
             s3,

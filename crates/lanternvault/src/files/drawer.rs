@@ -14,7 +14,7 @@ use clap::Args;
 use client::Checker;
 use client::s3::{Listed, S3, S3Error};
 use jiff::Timestamp;
-use protocol::{DeletionId, Form, NetworkKey, Receipt, Sha256, VersionId};
+use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
@@ -24,6 +24,7 @@ use super::kept::{
     read_checked, stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
+use super::retry::despite_proxy_errors;
 use super::tenants::{Owner, PIN, describe, leave_unpinned, tenant_of};
 use crate::options::{read_json, write_json};
 use crate::output::note;
@@ -155,10 +156,21 @@ impl std::ops::Deref for OwnDrawer {
 
 impl OwnDrawer {
     /// Fails if the gateway serves another network, or says that the access key is another tenant's.
-    /// Returns whether it said whose the key is: one that may only read one bucket is not told.
-    pub(super) async fn check_gateway(&self, s3: &S3) -> Result<bool> {
-        let account = check_gateway_serves(s3, self.network).await?;
-        let Some(tenant) = account.and_then(|it| it.tenant) else { return Ok(false) };
+    /// It passes if there is no answer, so each receipt must still be checked before it is acted on.
+    pub(super) async fn check_gateway(&self, s3: &S3) -> Result<()> {
+        let Ok(account) = s3.account().await else { return Ok(()) };
+        self.check_account(Ok(account)).map(drop)
+    }
+
+    /// The same for a command that acts before it sees a receipt, and so needs an answer. Returns
+    /// whether the gateway said whose the key is: one that may only read one bucket is not told.
+    pub(super) fn check_account(&self, answer: Result<Quote, S3Error>) -> Result<bool> {
+        let account = match answer {
+            Err(error) if error.is_denied() => return Ok(false),
+            answer => answer?,
+        };
+        check_gateway_serves(&account, self.network)?;
+        let Some(tenant) = account.tenant else { return Ok(false) };
         self.owner.check(&tenant).map(|()| true)
     }
 
@@ -170,7 +182,8 @@ impl OwnDrawer {
         place: &Place,
         files: &[Listed],
     ) -> Result<()> {
-        if self.check_gateway(s3).await? || self.owner.is_named() {
+        let account = despite_proxy_errors(async || s3.account().await).await;
+        if self.check_account(account)? || self.owner.is_named() {
             return Ok(());
         }
         for file in files.iter().map(|file| place.with_key(file.key.clone())) {

@@ -25,6 +25,7 @@ use super::receipt::{check_file_with_key, read_checked};
 use super::restore::Latest;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
+use super::upkeep::Upkeep;
 use crate::options::check_complete;
 use crate::output::{Output, count, note};
 use crate::values;
@@ -62,6 +63,8 @@ pub(crate) struct Get {
     key: LabKey,
     #[command(flatten)]
     options: TransferOptions,
+    #[arg(skip)]
+    upkeep: Box<OnceCell<Option<Upkeep>>>,
 }
 
 impl Get {
@@ -269,7 +272,16 @@ impl Get {
         transfer: &'a Transfer,
     ) -> Goal<'a> {
         let (is_named, accepts_changes) = (path == self.path, self.accept_changes);
-        Goal { path, is_named, accepts_changes, own, key: &self.key, checker: &transfer.checker }
+        Goal {
+            path,
+            is_named,
+            accepts_changes,
+            own,
+            key: &self.key,
+            checker: &transfer.checker,
+            trust: &self.options.trust,
+            upkeep: &self.upkeep,
+        }
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {

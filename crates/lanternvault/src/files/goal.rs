@@ -5,11 +5,14 @@ use std::path::Path;
 use anyhow::{Result, bail, ensure};
 use client::Checker;
 use protocol::Receipt;
+use tokio::sync::OnceCell;
 
 use super::contents::{Likeness, likeness};
 use super::kept::Own;
 use super::lab_key::LabKey;
 use super::receipt::check_file_with_key;
+use super::upkeep::Upkeep;
+use crate::options::Trust;
 
 pub(super) struct Goal<'a> {
     pub(super) path: &'a Path,
@@ -20,6 +23,9 @@ pub(super) struct Goal<'a> {
     pub(super) own: Option<&'a Own>,
     pub(super) key: &'a LabKey,
     pub(super) checker: &'a Checker,
+    pub(super) trust: &'a Trust,
+    /// The verifiers are asked only once a file is to be replaced.
+    pub(super) upkeep: &'a OnceCell<Option<Upkeep>>,
 }
 
 impl Goal<'_> {
@@ -40,16 +46,27 @@ impl Goal<'_> {
         if !is_file || self.is_named || self.accepts_changes {
             return Ok(());
         }
+        let mut bytes = "bytes that none of your receipts for this file is for";
         for receipt in self.own.iter().flat_map(|own| own.all_receipts(self.checker)) {
             if self.holds(&receipt).await {
-                return Ok(());
+                if self.is_kept(&receipt).await {
+                    return Ok(());
+                }
+                bytes = "the bytes of a version that is not shown to be kept any more";
             }
         }
         bail!(
-            "{} has bytes that none of your receipts for this file is for, so it was left as it is. \
-             `put` it or move it away, or pass --accept-changes to replace it",
+            "{} has {bytes}, so it was left as it is. `put` it or move it away, or pass \
+             --accept-changes to replace it",
             self.path.display()
         )
+    }
+
+    /// A receipt stays valid after its term is over or its replicas are lost.
+    async fn is_kept(&self, receipt: &Receipt) -> bool {
+        let connect = async || Upkeep::if_named(self.trust).await.ok().flatten();
+        let Some(upkeep) = self.upkeep.get_or_init(connect).await else { return false };
+        upkeep.keeps(receipt).await.unwrap_or(false)
     }
 
     /// Fails if a version that the lab has not accepted would replace a file. Where only the bytes

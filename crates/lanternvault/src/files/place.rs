@@ -11,7 +11,7 @@ use protocol::Receipt;
 
 use crate::options::warn_if_out_of_date;
 
-use super::retry::{despite_outages, despite_refusals};
+use super::retry::{despite_outages, despite_proxy_errors};
 
 const SCHEME: &str = "s3://";
 
@@ -70,21 +70,30 @@ impl Place {
     /// The file of this name and all in the folder of this name, with the markers by which other
     /// tools keep folders.
     pub(super) async fn everything(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
-        let mut all = self.list(async |prefix| s3.survey(&self.bucket, prefix, None).await).await?;
+        Ok(self.survey(s3).await?.0)
+    }
+
+    /// The same, and the place that was listed. A key for the folder of this name is not shown the
+    /// file of this name, so its absence then means nothing.
+    pub(super) async fn survey(&self, s3: &S3) -> Result<(Vec<Listed>, Self), S3Error> {
+        let survey = async |prefix: &str| {
+            Ok((s3.survey(&self.bucket, prefix, None).await?, self.with_key(prefix.into())))
+        };
+        let (mut all, reached) = self.list(survey).await?;
         warn_if_out_of_date(s3);
         all.retain(|file| self.covers(&self.with_key(file.key.clone())));
-        Ok(all)
+        Ok((all, reached))
     }
 
     /// The file of this name, and all the files in the folder of this name. There can be both.
-    pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
+    async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
         Ok(Self::only_files(self.everything(s3).await?))
     }
 
     /// The newest version of each file here, by key. S3's listing of files does not give it.
     pub(super) async fn versions(&self, s3: &S3) -> Result<BTreeMap<String, u64>> {
         let survey = async |prefix: &str| s3.dated_survey(&self.bucket, prefix, "").await;
-        let page = despite_refusals(async || self.list(&survey).await).await;
+        let page = despite_proxy_errors(async || self.list(&survey).await).await;
         let files = page.with_context(|| self.to_string())?.files.into_iter();
         Ok(files.filter_map(|file| Some((file.key, file.version?))).collect())
     }

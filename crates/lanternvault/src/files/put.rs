@@ -108,7 +108,9 @@ impl Put {
         let drawer =
             if self.dry_run { drawer.find_own(network) } else { drawer.open_own(network) }?;
         let reached = first_answer(async || s3.account().await).await;
-        drawer.check_gateway(&s3).await?;
+        if reached.is_ok() {
+            drawer.check_account(despite_outages(async || s3.account().await).await)?;
+        }
         let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
         // If the verifiers are down too, that is the cause to name.
         reached?;

@@ -17,7 +17,7 @@ use super::kept::Own;
 use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
-use super::retry::first_answer;
+use super::retry::{despite_outages, first_answer};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
@@ -38,7 +38,7 @@ impl AskQuote {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
         first_answer(async || s3.account().await).await?;
-        check_gateway_serves(&s3, genesis.key).await?;
+        check_gateway_serves(&despite_outages(async || s3.account().await).await?, genesis.key)?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
         let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new()).await;

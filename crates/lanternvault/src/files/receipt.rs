@@ -322,12 +322,11 @@ fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path, key: &LabKey) 
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.
 /// The same answer shows whether the lab needs warning about its credit.
-pub(super) async fn check_gateway_serves(s3: &S3, network: NetworkKey) -> Result<Option<Quote>> {
-    let Ok(account) = s3.account().await else { return Ok(None) };
+pub(super) fn check_gateway_serves(account: &Quote, network: NetworkKey) -> Result<()> {
     super::warn_if_credit_is_short(&account.outlook);
     ensure!(
         account.network == network,
         "the gateway serves another network: check the endpoint, and that the genesis is the right one"
     );
-    Ok(Some(account))
+    Ok(())
 }

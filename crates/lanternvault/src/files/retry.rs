@@ -43,6 +43,13 @@ pub(super) async fn despite_refusals<T>(
     retry(S3Error::is_refusal, attempt).await
 }
 
+/// Also outlasts a proxy that has lost one gateway, and may have another.
+pub(super) async fn despite_proxy_errors<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    retry(|error| error.is_refusal() || error.is_from_a_proxy(), attempt).await
+}
+
 /// Also outlasts a broken link or a gateway's restart, for a request that may safely be repeated.
 pub(super) async fn despite_outages<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,

@@ -1,18 +1,20 @@
 //! `rm`.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::{Listed, S3};
 use futures::{StreamExt, TryStreamExt, stream};
+use protocol::DeletionId;
 use serde_json::json;
 
 use super::Place;
 use super::drawer::{DrawerOption, OwnDrawer, has_arrived};
 use super::kept::Own;
 use super::progress::Progress;
-use super::retry::despite_refusals;
+use super::retry::despite_proxy_errors;
 use crate::options::{Endpoint, Trust, check_complete};
 use crate::output::{Output, note};
 
@@ -47,7 +49,7 @@ impl Remove {
         let settled = s3.awaiting_writes();
         // The gateway waits for every write under the prefix, and `run-17` is no concern of `run-1/`.
         let wanted = if self.recursive { &place.join("") } else { place };
-        let all = despite_refusals(async || match wanted.everything(&settled).await? {
+        let all = despite_proxy_errors(async || match wanted.everything(&settled).await? {
             // There may be a file of that name, which the error should say.
             none if none.is_empty() && wanted != place => place.everything(&s3).await,
             all => Ok(all),
@@ -69,26 +71,27 @@ impl Remove {
                 )
             }
         }
-        let mut versions = BTreeMap::new();
         if let Some(drawer) = &drawer {
             drawer.confirm_tenant(&s3, place, &files).await?;
-            versions = wanted.versions(&s3).await?;
         }
+        let tombstones = RefCell::new(BTreeMap::new());
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
         let deletions = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
             let kept = drawer.as_ref().zip(own.get(&file.key));
-            delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
-            if let Some((drawer, version)) = drawer.as_ref().zip(versions.get(&file.key)) {
-                drawer.note_deletion_of(&file, *version)?;
-            }
+            let tombstone = delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
+            tombstones.borrow_mut().extend(tombstone.map(|version| (file.key.clone(), version)));
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
         });
         let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
-        outcome.and(drawer.as_ref().map_or(Ok(()), |it| it.sync()))?;
+        let recorded = match &drawer {
+            Some(it) => note_hidden(&s3, it, wanted, tombstones.take()).await.and(it.sync()),
+            None => Ok(()),
+        };
+        outcome.and(recorded)?;
         if drawer.is_none() {
             note(
                 "warning: with no network named, this is not recorded: `audit --accept-deletions`",
@@ -113,7 +116,7 @@ async fn settle_earlier_attempts(
     let listed = BTreeSet::from_iter(files.iter().map(|file| &file.key));
     let unlisted = own.iter().filter(|(key, _)| !listed.contains(key));
     let settle = async |(key, own): (&String, &Own)| {
-        let settled = despite_refusals(async || has_arrived(own, s3).await).await;
+        let settled = despite_proxy_errors(async || has_arrived(own, s3).await).await;
         match settled
             .with_context(|| format!("cannot tell whether an earlier `rm` deleted {key}"))?
         {
@@ -125,13 +128,41 @@ async fn settle_earlier_attempts(
     drawer.sync()
 }
 
+/// Records the version that each tombstone hides. Another command may be about to keep its receipt,
+/// and a `renew` may have made it since the listing.
+async fn note_hidden(
+    s3: &S3,
+    drawer: &OwnDrawer,
+    place: &Place,
+    tombstones: BTreeMap<String, u64>,
+) -> Result<()> {
+    if tombstones.is_empty() {
+        return Ok(());
+    }
+    let hidden = despite_proxy_errors(async || {
+        let mut hidden = BTreeMap::new();
+        // A key's newest version is listed first.
+        let found = |key: String, version| {
+            let is_past = tombstones.last_key_value().is_some_and(|(last, _)| key > *last);
+            if tombstones.get(&key).is_some_and(|tombstone| version < *tombstone) {
+                hidden.entry(key).or_insert(version);
+            }
+            !is_past && hidden.len() < tombstones.len()
+        };
+        s3.each_version(&place.bucket, &place.key, found).await.map(|()| hidden)
+    });
+    let hidden = hidden.await.context("the deletions were made, but not all may be recorded")?;
+    hidden.into_iter().try_for_each(|(key, it)| drawer.note_deletion_of(&place.with_key(key), it))
+}
+
 /// The deletion's id is on disk before it is sent, so that a later command can learn its outcome.
-async fn delete(s3: &S3, file: &Place, kept: Option<(&OwnDrawer, &Own)>) -> Result<()> {
-    let Place { bucket, key } = file;
-    let Some((drawer, own)) = kept else {
-        return Ok(despite_refusals(async || s3.delete(bucket, key).await).await?);
+/// Gives the tombstone's version.
+async fn delete(s3: &S3, file: &Place, kept: Option<(&OwnDrawer, &Own)>) -> Result<Option<u64>> {
+    let id = match kept {
+        Some((drawer, own)) => drawer.note_attempt(own).await?,
+        None => DeletionId(rand::random()),
     };
-    let id = drawer.note_attempt(own).await?;
-    despite_refusals(async || s3.delete_with_id(bucket, key, id).await).await?;
-    drawer.note_deletion(own)
+    let tombstone =
+        despite_proxy_errors(async || s3.delete_with_id(&file.bucket, &file.key, id).await).await?;
+    kept.map_or(Ok(()), |(drawer, own)| drawer.note_deletion(own)).map(|()| tombstone)
 }

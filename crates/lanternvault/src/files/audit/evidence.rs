@@ -184,10 +184,10 @@ impl Auditor {
         let mut kept = self.drawer.own(place);
         let own = take(&mut kept.files);
         warnings.extend(kept.damaged.iter().map(|it| it.message.clone()));
-        let listing = match place.listed(&self.s3).await {
-            Ok(listed) => Some(listed),
+        let listing = match place.survey(&self.s3).await {
+            Ok((all, reached)) => Some((Place::only_files(all), reached)),
             Err(error) if own.is_empty() => bail!("{place}: {error}"),
-            Err(error) if error.is_not_found() => Some(Vec::new()),
+            Err(error) if error.is_not_found() => Some((Vec::new(), place.clone())),
             Err(error) => {
                 warnings.push(format!(
                     "only the files that you have receipts for were audited, because the gateway \
@@ -197,7 +197,7 @@ impl Auditor {
             }
         };
         let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
-        let has_listing = listing.is_some();
+        let (listing, reached) = listing.unzip();
         let listing = listing.unwrap_or_default();
         let accepts_deletions = accepts_deletions && is_current;
         if accepts_deletions {
@@ -207,19 +207,20 @@ impl Auditor {
         let mut files: BTreeMap<_, _> = listing.into_iter().map(|it| listed(it.key)).collect();
         for (key, own) in own {
             let file = place.with_key(key);
+            let was_sought = reached.as_ref().is_some_and(|it| it.covers(&file));
             if let Some(listed) = files.get_mut(&file.key) {
                 listed.kept = Some(own);
                 listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
             } else if self.drawer.is_own_deletion(&own, &self.s3).await {
                 continue;
-            } else if accepts_deletions {
+            } else if accepts_deletions && was_sought {
                 match self.drawer.note_deletion(&own) {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
                     Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
                 }
             } else {
                 let kept = Some(own);
-                let unlisted = Witnesses { kept, is_missing: has_listing, ..Witnesses::default() };
+                let unlisted = Witnesses { kept, is_missing: was_sought, ..Witnesses::default() };
                 files.insert(file.key, unlisted);
             }
         }
