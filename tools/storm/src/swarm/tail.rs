@@ -197,14 +197,33 @@ impl Tail {
         sealed.map(Bytes::from).ok_or(NodeError::NotFound)
     }
 
-    /// A whole segment, for as long as the ledger lists its batches, which outlasts a storm.
+    /// A whole segment.
     pub(super) async fn read(&self, segment: u32) -> Result<Chunks, NodeError> {
         let read = async {
-            let bytes = self.plaintext(segment, &self.batches(segment).await)?;
+            let data_root = || lock(&self.held).sealed.get(&segment).map(|&(data, _)| data);
+            let batches = if data_root().is_none() { self.batches(segment).await } else { vec![] };
+            let bytes = match data_root() {
+                Some(data) => self.decode(segment, data).await?,
+                None => self.plaintext(segment, &batches)?,
+            };
             let proof = DataTree::build(&bytes)?.prove(0..(bytes.len() / CHUNK_BYTES) as u32)?;
             anyhow::Ok(Chunks { bytes: bytes.into(), proof })
         };
         read.await.map_err(|_| NodeError::NotFound)
+    }
+
+    async fn decode(&self, segment: u32, data: DataRoot) -> Result<Vec<u8>> {
+        let (params, replica) = (self.swarm.plan.seal()?, self.replica);
+        let key = replica.seal_key(&params, &self.network.key().public(), segment, &data);
+        let mut bytes = Vec::from(self.fetch_sealed(FetchSealed { replica, segment }).await?);
+        Ok(blocking(move || seal::unseal(&params, &key, &mut bytes).map(|()| bytes)).await?)
+    }
+
+    /// The ledger has stopped listing a segment: its seal is accepted, or its lane closed empty.
+    fn forget_masked(&self, segment: u32) {
+        let mut held = lock(&self.held);
+        held.batches.retain(|placed, _| placed.segment != segment);
+        held.owed.remove(&segment);
     }
 
     fn file(&self, segment: u32) -> PathBuf {
@@ -246,8 +265,7 @@ impl Tail {
             let Ok(listing) = self.network.next_tails(known).await else { continue };
             known = Some(listing.version);
             let now_listed = listing.segments.iter().map(|tail| tail.segment).collect();
-            // A lane that closes empty is never sealed.
-            listed.difference(&now_listed).for_each(|gone| _ = lock(&self.held).owed.remove(gone));
+            listed.difference(&now_listed).for_each(|&segment| self.forget_masked(segment));
             listed = now_listed;
             while let Some(ended) = commits.try_join_next() {
                 committing.remove(&ended??);
