@@ -395,3 +395,13 @@ These are fixed, or went with the code that had them:
 - [`put` takes up an upload that it cannot complete](bug-restored-upload-cannot-finish.md)
 - [A gateway leaves out a node whose only pad it has borrowed](bug-sound-lone-node-is-left-out.md)
 - [What the second set of fixes cost](cost-of-the-second-fixes.md)
+- [A key for a folder recorded a live file as deleted](bug-folder-key-recorded-a-deletion.md)
+- [A gateway kept some useless sectors, and kept paying for others](bug-gateway-kept-drawing-useless-sectors.md)
+- [A gateway took a copy, or a bare mount point, for a shared folder](bug-gateway-took-another-folder-for-the-shared-one.md)
+- [`get` replaced the last copy of a version that had ended](bug-get-trusted-an-ended-receipt.md)
+- [A node that was slow to keep a certificate held its batch](bug-hung-certificate-held-a-batch.md)
+- [A key with limits could undercut its bucket's default lock](bug-limited-key-undercut-the-default-lock.md)
+- [A file that had just moved to a sound copy was renewed without a charge](bug-moved-file-was-taken-for-lost.md)
+- [A 503 let `put` and `rm` act with another tenant's key](bug-refusal-skipped-the-tenant-check.md)
+- [A file ended although its renewal had been switched on](bug-renewal-switched-on-too-late.md)
+- [A file that was deleted during `renew` came back in a restore](bug-rm-beside-renew.md)
