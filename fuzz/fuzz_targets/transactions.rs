@@ -139,8 +139,18 @@ fn actions(
         (payer(), Action::OpenSector { term_windows: count }),
         (payer(), Action::CloseSector(sector)),
         (payer(), Action::AwaitPads(sector)),
-        (payer(), Action::OpenSectorAvoiding { term_windows: count, nodes: vec![node], region_of: None }),
-        (payer(), Action::OpenSectorAvoiding { term_windows: count, nodes: vec![], region_of: Some(node) }),
+        (
+            payer(),
+            Action::OpenSectorAvoiding { term_windows: count, nodes: vec![node], region_of: None },
+        ),
+        (
+            payer(),
+            Action::OpenSectorAvoiding {
+                term_windows: count,
+                nodes: vec![],
+                region_of: Some(node),
+            },
+        ),
         (payer(), Action::Demand { sector, segment: first }),
         (payer(), Action::Renew { sector, ends: Window(count) }),
         (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),
