@@ -431,7 +431,7 @@ async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     sql += "ALTER TABLE runs DROP vouched;";
     sql += "ALTER TABLE runs DROP commits; ALTER TABLE versions DROP checksum;";
     let later = "log_marks unheeded outwaited files_doubted_below unlocked_from reviewed_through \
-        served_in doubted_before";
+        served_in doubted_before last_blocks";
     for column in later.split(' ') {
         sql += &format!("ALTER TABLE head DROP {column};");
     }
