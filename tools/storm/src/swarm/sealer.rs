@@ -111,3 +111,23 @@ fn seal_batch(params: &seal::Params, batch: Vec<Order>) -> Result<Duration> {
     loaded.into_iter().for_each(|(_, sealed, done)| _ = done.send(sealed));
     Ok(began.elapsed().mul_f64(scale))
 }
+
+#[cfg(test)]
+mod tests {
+    use protocol::SectorId;
+
+    use super::*;
+
+    #[test]
+    fn a_swarm_takes_no_new_lane_while_it_owes_more_than_it_can_seal_in_time() {
+        let sealing_time = Duration::from_secs(60);
+        let batch_time = Arc::new(Mutex::new(sealing_time));
+        let sealer = Sealer { orders: channel().0, sealing_time, batch_time, owed: <_>::default() };
+        let admit = |sector| sealer.admit(LaneId { sector: SectorId(sector), segment: 0 });
+        let mut owed = Vec::from_iter((0..1000).map_while(admit));
+        assert_eq!(owed.len(), THREADS * seal::lanes() + 1);
+        assert!(admit(0).is_some(), "a lane's other nodes must take it too");
+        owed.pop();
+        assert!(admit(1000).is_some());
+    }
+}
