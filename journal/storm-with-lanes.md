@@ -53,7 +53,6 @@ Verdicts, receipts at the close, the starving, the real gateway's figures and th
 
 ## Left open
 
-- Whether the 60 were really late. The swarms should record how long each proof took.
-- A run at 83 batches a second, to tell the cost of lanes from that of overload.
-- Why the rate fell over time. The swarms list a segment's batches after each one, and the referee fetches every append's timing every 15 s. Both grow, and neither was measured.
+- Whether the 60 were really late. The swarms now time their proofs, but this run has not been repeated.
+- Why the rate fell in this run. [Later runs on one machine](bug-storm-faulted-honest-nodes.md) found a likely cause in the synthetic gateways, and held 83 batches a second.
 - Each verifier reports each busy lane once a slot, so the blocks' work follows the number of lanes. Real gateways may keep fewer than the storm's 16 each.
