@@ -46,3 +46,5 @@ If f+1 are not, it answers nothing, leaves the lease alone, and logs that the ca
 
 **What remains.** Verifiers cannot tell if they run release 0.2, have deleted the blocks of that height, or have since passed a handover that began a new chain. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.
 `a_catalogue_of_a_fork_hides_no_file_although_the_verifiers_cannot_tell` is expected to fail.
+
+With the fix, every check of the gateway's answers held in `promises unwiped`. Two checks still objected that the ledger went back, which the scenario itself forces. They now judge the fork and the true ledger each by itself.

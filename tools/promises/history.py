@@ -273,6 +273,10 @@ class Check:
                 forgotten = write["code"] in ("NoSuchUpload", "InvalidPart")
                 self.need("acknowledged_parts_stay", excused or not forgotten, lambda: brief(write))
 
+    def is_of_a_forced_fork(self, heard: dict) -> bool:
+        """Operators who start verifiers from snapshots, and tell them to wait for no node, begin a second ledger."""
+        return any(fork["t0"] < heard["t1"] < fork["t1"] for fork in self.of["forced fork"])
+
     def verdicts_stand(self):
         self.verdicts, furthest = {}, {}
         for heard in self.of["verdicts"]:
@@ -280,9 +284,10 @@ class Check:
                 first = self.verdicts.setdefault((window, node), verdict)
                 self.need("verdicts_stand", first == verdict, lambda: f"window {window}, {node[:8]}: {first}, then {verdict}")
             # A verifier may lag by a moment, and so by one window.
-            before = furthest.get(heard["verifier"], -1)
+            source = heard["verifier"], self.is_of_a_forced_fork(heard)
+            before = furthest.get(source, -1)
             self.need("verifiers_never_go_back", heard["last"] >= before - 1, lambda: f"{before}, then {heard['last']}")
-            furthest[heard["verifier"]] = max(before, heard["last"])
+            furthest[source] = max(before, heard["last"])
         windows = defaultdict(set)
         for window, node in self.verdicts:
             windows[node].add(window)
@@ -317,7 +322,8 @@ class Check:
     def ledger_never_goes_back(self):
         """docs/operations/verifier.md gives a verifier that is behind 3 s to fall silent."""
         for status in self.of["status"]:
-            before = max((it["window"] for it in self.of["status"] if it["t1"] < status["t0"] - 3), default=0)
+            same_ledger = (it for it in self.of["status"] if self.is_of_a_forced_fork(it) == self.is_of_a_forced_fork(status))
+            before = max((it["window"] for it in same_ledger if it["t1"] < status["t0"] - 3), default=0)
             self.need("ledger_never_goes_back", status["window"] >= before, lambda: f"window {before}, then {status['window']} at {status['t0']}")
 
     def collateral_stands(self):

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from history import content, outcome
-from network import QUICK, Net, Process, Shelf, each, flip, kill, replace_ledger, send, start, until
+from network import QUICK, Net, Process, Shelf, each, flip, kill, now, replace_ledger, send, start, until
 
 WHOLE = ("data", "secrets")
 
@@ -334,6 +334,7 @@ def fork(net: Net, rebuild: bool = True) -> None:
             with net.harm("roll back with no witness in reach", net.processes, blameless=True):
                 kill(net.processes)
                 latest = put_back(net, copies)
+                forked_at = now()
                 for verifier in [] if rebuild else net.verifiers:
                     (verifier.home / "secrets/nodes.json").unlink()
                 with nodes_keep_everything(net):
@@ -344,6 +345,9 @@ def fork(net: Net, rebuild: bool = True) -> None:
                     start(net.nodes)
                     time.sleep(30)
                     net.note(f"these verifiers have stopped: {[it.name for it in net.verifiers if not it.alive()]}")
+                if not rebuild:
+                    kill(net.verifiers)
+                    net.record("forced fork", forked_at)
                 undo_fork(net, latest, rebuild)
             until_all_answer(net, "with the latest folders")
         if not rebuild and until(net.is_ready, 120, 1) == math.inf:
