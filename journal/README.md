@@ -405,3 +405,16 @@ These are fixed, or went with the code that had them:
 - [A 503 let `put` and `rm` act with another tenant's key](bug-refusal-skipped-the-tenant-check.md)
 - [A file ended although its renewal had been switched on](bug-renewal-switched-on-too-late.md)
 - [A file that was deleted during `renew` came back in a restore](bug-rm-beside-renew.md)
+- [The storm faulted honest nodes, and its rate fell](bug-storm-faulted-honest-nodes.md)
+- [A node takes a bare bind mount for an empty disk](open-bare-bind-mount.md)
+- [A rescued file keeps its dead sector](open-dead-sector.md)
+- [`get` cannot update a folder without verifiers](open-get-needs-verifiers.md)
+- [A missing tenants' file ends funded files](open-missing-tenants-file.md)
+- [Two failures behind nginx](open-nginx.md)
+- [Verifiers with old journals take themselves for a fork](open-old-journals.md)
+- [`rm` at an old shard marks the new shard's receipts](open-old-shard.md)
+- [A lab is told that its files are renewed while the gateway cannot pay](open-overdue-renewal.md)
+- [s3cmd gets a listing that lacks files](open-s3cmd-listing.md)
+- [s5cmd still empties a folder after a refusal](open-s5cmd-sync.md)
+- [An upgrade from 0.1 closes public buckets](open-upgrade-doubts.md)
+- [Fixes that are written but not merged](unfinished-fixes.md)

@@ -388,3 +388,19 @@ An empty cell means that the run was not made on that commit.
 | `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 | held, seed 19051312 |  | held, seed 82014712 | held, seed 9646212 |
 | `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 | held, seed 19051313 |  | held, seed 82014713 | held, seed 9646213 |
 | `wages` |  |  |  | held, seed 607 |  | held, seed 37341760 | held, seed 82014760 |  |
+
+## The runs at aff6bc6d
+
+41 of the 101 runs were made, with `--seed 41156700`, on a release build and cores of their own. 39 held: `names`, `absence`, `names --postgres`, `signers`, `soak`, `frozen`, `relayed`, `inflight`, `fork`, `blink`, `reopen`, `rolling`, `leeway`, `doubts`, `rollback`, `locks`, `mute`, `duplicates`, `incomplete`, `restarts`, `unconfirmed`, `forgers`, `encryption`, `keys`, `returns`, `orphans`, `bereft`, `eclipses`, `term`, `renewal`, `ahead`, `folders`, `races`, `future`, `shards`, `smudges`, `disks`, `trickle`, `halt`. All 23 planted answers were caught.
+
+- **`journals` broke,** by [a bug](open-old-journals.md).
+- **`repair` broke** before any harm, since bytes were still masked after 240 s. A seal took 8.75 s on that machine, so its 288 seals need 630 s of its four cores. They were then sealed, and the rest held.
+
+An independent tester, a model, also recorded 42,305 requests under 188 faults, and checked them with another checker. Other testers broke P16, P74, P94, P132, P139 and P184.
+
+| that tester's result | promises |
+|---|---|
+| held, in whole or in part | P1, P2, P4, P5, P7, P8, P10, P11, P12, P13, P14, P15, P17, P18, P19, P22, P23, P27, P29, P30, P33, P36, P37, P40, P42, P55, P61, P63, P65, P70, P75, P77, P78, P81, P86, P99, P105, P118, P119, P122, P125, P126, P127, P134, P153, P154, P155, P158, P159, P161, P166, P167, P168, P169, P170, P171, P172, P174, P175, P190 |
+| **broken, and shown** | P39, P72, P82, P104, P133, P151, P165 |
+| **broken by a known issue,** and not shown again | P3, P9, P16, P21, P26, P38, P46, P53, P54, P57, P62, P71, P80, P85, P90, P113, P117, P123, P131, P136, P137, P144, P152, P157, P178 |
+| not checked | P6, P20, P24, P25, P28, P31, P32, P34, P35, P41, P43, P44, P45, P47, P48, P49, P50, P51, P52, P56, P58, P59, P60, P64, P66, P67, P68, P69, P73, P74, P76, P79, P83, P84, P87, P88, P89, P91, P92, P93, P94, P95, P96, P97, P98, P100, P101, P102, P103, P106, P107, P108, P109, P110, P111, P112, P114, P115, P116, P120, P121, P124, P128, P129, P130, P132, P135, P138, P139, P140, P141, P142, P143, P145, P146, P147, P148, P149, P150, P156, P160, P162, P163, P164, P173, P176, P177, P179, P180, P181, P182, P183, P184, P185, P186, P187, P188, P189, P191, P192, P193 |
