@@ -1,12 +1,15 @@
 //! Receipts run ahead of the ledger, and stand whatever happens to the verifiers meanwhile.
 
 use std::fs;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use cheat::{Treachery, corrupt};
 use futures::future::join_all;
 use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
-use protocol::{Action, LaneTerms, Profile};
+use protocol::calls::question::Locate;
+use protocol::calls::tails::BatchesOf;
+use protocol::{Action, Certified, Contents, LaneTerms, PlacedBatch, Profile};
 use rig::{
     BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
@@ -114,28 +117,90 @@ async fn a_rebuild_finds_files_whose_signer_has_lost_its_journal_and_whose_seal_
     assert_a_rebuild_finds(&rig, &files).await;
 }
 
-#[tokio::test]
-async fn verifiers_whose_ledger_has_gone_on_without_their_votes_stop_until_those_are_back() {
-    let rig = three_nodes().start().await;
-    let verifiers = rig.verifiers();
-    let paths = Vec::from_iter(verifiers.iter().flat_map(|it| JOURNAL.map(|name| it.file(name))));
-    let read = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap_or_default()));
-    let write = |all: Vec<_>| paths.iter().zip(all).for_each(|(to, it)| fs::write(to, it).unwrap());
-    join_all(verifiers.iter().map(Process::freeze)).await;
-    let older = read();
-    verifiers.iter().for_each(Process::resume);
-    let files = save_some(&rig, "file").await;
+type Copies = Vec<(PathBuf, Vec<u8>)>;
 
-    let (nodes, gateway) = (rig.nodes(), &rig.gateways()[0]);
-    join_all(nodes.iter().chain([gateway]).map(Process::kill)).await;
+fn read(paths: impl Iterator<Item = PathBuf>) -> Copies {
+    paths.map(|path| (path.clone(), fs::read(path).unwrap_or_default())).collect()
+}
+
+fn write(copies: Copies) {
+    copies.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+fn journals(verifiers: &[Process]) -> Copies {
+    read(verifiers.iter().flat_map(|it| JOURNAL.map(|name| it.file(name).into())))
+}
+
+/// Gives the journals from before the files.
+async fn save_after_copying_the_journals(rig: &Rig) -> (Copies, Vec<(String, Bytes)>) {
+    let verifiers = rig.verifiers();
+    join_all(verifiers.iter().map(Process::freeze)).await;
+    let older = journals(&verifiers);
+    verifiers.iter().for_each(Process::resume);
+    (older, save_some(rig, "file").await)
+}
+
+/// Kills the witnesses, and then the verifiers once they have answered from later blocks.
+async fn stop_beyond_every_mark(rig: &Rig) {
+    let (witnesses, verifiers) = ([rig.nodes(), rig.gateways()], rig.verifiers());
+    join_all(witnesses.iter().flatten().filter(|it| it.pid().is_some()).map(Process::kill)).await;
     for verifier in &verifiers {
         let height = || verifier.metric("verifier_confirmed_height");
         let witnessed = height().await;
         wait_for("later blocks", async || height().await > witnessed + 4.0).await;
     }
     join_all(verifiers.iter().map(Process::kill)).await;
-    let latest = read();
+}
+
+#[tokio::test]
+async fn verifiers_that_learn_of_their_old_journals_before_they_serve_again_go_on() {
+    let rig = three_nodes().start().await;
+    let (older, files) = save_after_copying_the_journals(&rig).await;
+    stop_beyond_every_mark(&rig).await;
     write(older);
+    let verifiers = rig.verifiers();
+    join_all(verifiers.iter().chain(&rig.nodes()).map(Process::restart)).await;
+    let have_noticed = async || {
+        assert!(verifiers.iter().all(|it| it.pid().is_some()), "one took itself to be on a fork");
+        verifiers.iter().filter(|it| it.log().contains("in lanes have been rolled back")).count()
+            >= 3
+    };
+    wait_for("a quorum to give their journals up", have_noticed).await;
+    rig.gateways()[0].restart().await;
+    assert_a_rebuild_finds(&rig, &files).await;
+}
+
+#[tokio::test]
+async fn verifiers_whose_ledger_has_gone_on_without_their_votes_stop_until_those_are_back() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes, gateway) = (rig.verifiers(), rig.nodes(), &rig.gateways()[0]);
+    let (older, files) = save_after_copying_the_journals(&rig).await;
+    // The verifiers cannot tell, but no batch is lost if they close a lane now.
+    let has_the_batch = async |sector, PlacedBatch { segment, batch }| {
+        let found = rig.network().ask(&Locate(sector), PATIENCE).await.unwrap().unwrap();
+        let listed = rig.network().ask(&BatchesOf { sector, segment }, PATIENCE).await.unwrap();
+        found.sealed_segments > segment || listed.is_some_and(|it| it.batches.contains(&batch))
+    };
+    for (key, _) in &files {
+        for Certified { statement, .. } in rig.s3().receipt(BUCKET, key).await.unwrap().certificates
+        {
+            if let Contents::Batch(placed) = statement.contents {
+                wait_for("its batch", async || has_the_batch(statement.sector, placed).await).await;
+            }
+        }
+    }
+    stop_beyond_every_mark(&rig).await;
+    let latest = journals(&verifiers);
+    write(older);
+
+    // They serve with those journals while no witness shows a mark.
+    let hidden = read(nodes.iter().map(|it| it.data_dir.join("log-mark.json")));
+    hidden.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    join_all(verifiers.iter().chain(&nodes).map(Process::restart)).await;
+    join_all(verifiers.iter().map(|it| wait_until_it_answers(&rig, it))).await;
+    stop_beyond_every_mark(&rig).await;
+    write(hidden);
+
     let marks = marks_of(&rig, gateway);
     join_all(verifiers.iter().chain([gateway]).map(Process::restart)).await;
     // They wait for a node, so they close no lane before they have seen the gateway's marks.
