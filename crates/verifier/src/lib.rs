@@ -15,6 +15,7 @@ mod error;
 mod execute;
 pub mod inspect;
 pub mod lanes;
+mod last_run;
 mod metrics;
 mod new_rules;
 mod parcels;

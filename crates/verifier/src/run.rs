@@ -60,7 +60,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         lanes: Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?,
         witnesses,
         directory: NodeDirectory::open(&config.secrets_dir),
-        absentees: Absentees::open(&config.secrets_dir),
+        absentees: Absentees::default(),
         has_lost_history: false.into(),
         health: watch::Sender::default(),
         pulses,
@@ -154,11 +154,6 @@ async fn remember_nodes(shared: Arc<Shared>) {
             && let Err(error) = shared.directory.take_in(&pages, &mut known).await
         {
             tracing::warn!(%error, "cannot keep the node directory");
-        }
-        if shared.seated_head().is_some()
-            && let Err(error) = shared.absentees.note_serving().await
-        {
-            tracing::warn!(%error, "cannot note that this verifier has served");
         }
         tokio::time::sleep(shared.network.genesis().profile.slot()).await;
     }

@@ -22,6 +22,7 @@ use protocol::{NetworkKey, Peer, PublicKey, Signed};
 use tokio::sync::Notify;
 
 use crate::Error;
+use crate::last_run::LastRun;
 use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
@@ -54,6 +55,7 @@ pub(crate) struct Witnesses {
     height: AtomicU64,
     is_in_doubt: AtomicBool,
     pub(crate) run: u64,
+    last_run: LastRun,
     /// For `status`.
     pub(crate) awaited: Mutex<Option<Awaited>>,
     /// The last marks that we have signed, lowest first.
@@ -78,9 +80,27 @@ impl Witnesses {
             writing: <_>::default(),
             added: Notify::new(),
             run: rand::random(),
+            last_run: LastRun::open(secrets_dir),
             awaited: Mutex::default(),
             recent: Mutex::default(),
         })
+    }
+
+    /// Returns once later runs will know that this one has served. It gives no tip before.
+    pub(crate) async fn note_serving(&self) {
+        while let Err(error) = self.last_run.note(self.run).await {
+            tracing::error!(%error, "cannot write to `secrets_dir`, and so helps to close no lane");
+            tokio::time::sleep(WARNING_INTERVAL).await;
+        }
+    }
+
+    fn has_served(&self) -> bool {
+        self.last_run.exists() || self.latest().is_some()
+    }
+
+    /// Whether any run after that one may have served, this one included.
+    fn has_served_since(&self, run: u64) -> bool {
+        !self.last_run.is(run) || self.latest().is_some()
     }
 
     /// The height below which nothing may be answered.
@@ -154,7 +174,9 @@ impl Witnesses {
             }
             // The block comes first, or a mark from a fork would cost every verifier its true journal.
             if shared.lanes.lacks_writes_of(&mark, self.run) {
-                if executed.height().max(shared.watermark.height()) > mark.height {
+                let has_gone_on = executed.height().max(shared.watermark.height()) > mark.height;
+                // The mark's own run had all those writes, however many blocks it went on for.
+                if has_gone_on && self.has_served_since(mark.run) {
                     self.rule_out_a_fork(shared).await?;
                 }
                 shared.lanes.give_up_journal().await;
@@ -270,7 +292,8 @@ pub(crate) async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashS
     while let Some((witness, reply)) = replies.next().await {
         match reply {
             Ok(Some(mark)) => _ = hear(shared, witness, mark).await,
-            Ok(None) => shared.absentees.note_blank(witness),
+            Ok(None) if shared.witnesses.has_served() => shared.absentees.note_blank(witness),
+            Ok(None) => {}
             // A node that has yet to be upgraded holds no mark.
             Err(net::Error::Refused(net::Refusal::UnknownCall)) => {}
             Err(_) => continue,

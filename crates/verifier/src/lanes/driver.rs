@@ -138,6 +138,7 @@ pub(crate) async fn keep_synced(shared: &Arc<Shared>) -> FileError {
 /// Submits the voter's votes, and never returns.
 pub(crate) async fn keep_voting(shared: Arc<Shared>) {
     recall::doubt_unclosed_lanes(&shared).await;
+    shared.witnesses.note_serving().await;
     tokio::join!(recall::hear_their_nodes(&shared), submit_votes(&shared));
 }
 

@@ -30,7 +30,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         log: <_>::default(),
         watermark: Watermark::open(secrets.path()).unwrap(),
         directory: NodeDirectory::open(secrets.path()),
-        absentees: crate::absentees::Absentees::open(secrets.path()),
+        absentees: <_>::default(),
         has_lost_history: false.into(),
         health: <_>::default(),
         pulses: tokio::sync::mpsc::channel(1).0,
