@@ -11,7 +11,8 @@ use catalogue::{Term, batches_of};
 use client::health::{Condition, Footprint, HealthChecker};
 use futures::FutureExt;
 use metadata::names::Serial;
-use protocol::{Claim, LaneId, Receipt, SectorId, Window};
+use protocol::calls::report::{Standing, StatusOf};
+use protocol::{Claim, LaneId, Receipt, SectorId, SectorInfo, Window};
 
 use crate::context::ASK_TIMEOUT;
 use crate::expiry::{Ends, Expiry};
@@ -35,7 +36,7 @@ struct Assembled {
 
 impl Expiry {
     /// The last window of each sector that may have another copy of any of a version's batches,
-    /// which is at least so sound.
+    /// which is at least so sound. One that its nodes have given up counts only if the version needs it.
     pub(crate) async fn ends_of_other_places(
         &self,
         version: Serial,
@@ -48,11 +49,32 @@ impl Expiry {
                 && sector.owner == self.network.key().public()
                 && lane.segment < sector.segments
                 && Soundness::of(&sector, lane.segment) >= least
+                && !(self.is_abandoned(&sector).await? && self.is_passing(version, known).await?)
             {
                 ends.insert(sector.id, sector.ends);
             }
         }
         Ok(ends)
+    }
+
+    /// Whether every holder of a sector is silent, and has been evicted or has given notice.
+    async fn is_abandoned(&self, sector: &SectorInfo) -> Result<bool, Failure> {
+        if sector.holders().any(|holder| holder.passing) {
+            return Ok(false);
+        }
+        for holder in sector.holders() {
+            let status = self.network.ask(&StatusOf(holder.node.key), ASK_TIMEOUT).await?;
+            match status.map(|it| (it.standing, it.present)) {
+                Some((Standing::Leaving, false) | (Standing::Left(_), _)) => {}
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn is_passing(&self, version: Serial, known: &Ends) -> Result<bool, Failure> {
+        let Some(claim) = self.catalogue.claim(version).await? else { return Ok(false) };
+        Ok(matches!(self.state_of(&claim, known).await?, Some((Soundness::Passing, _))))
     }
 
     /// Has a version rest on its soundest copy, if that is sounder than the one that it has.

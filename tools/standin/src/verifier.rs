@@ -34,7 +34,9 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { Credits(13) } else { party.honestly(|world| world.balance).await })
         })
-        .route::<StatusOf>(|_, _, _| async { Some(None) })
+        .route::<StatusOf>(|Seat { party, .. }, _, StatusOf(node)| async move {
+            Some(party.world.borrow().status_of(node))
+        })
         .route::<LeaseOf>(|Seat { party, .. }, _, _| async move {
             Some(party.honestly(|world| world.lease).await)
         })

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
+use protocol::calls::report::{NodeStatus, Standing};
 use protocol::{
     Action, Certified, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer,
     Profile, PublicKey, REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId,
@@ -54,7 +55,9 @@ pub struct World {
     /// Sectors whose segments the ledger knows to be lost, and no node serves.
     pub lost: BTreeSet<SectorId>,
     /// Sectors that stay open, because the verifiers give no tips in their lanes.
-    pub(crate) held_back: BTreeSet<SectorId>,
+    pub held_back: BTreeSet<SectorId>,
+    /// Nodes that are silent, and have been evicted.
+    pub evicted: BTreeSet<PublicKey>,
     /// While it does, no node says whether it has kept a certificate.
     pub withholds_receipts: bool,
     /// How often nodes have been asked whether they hold a sector.
@@ -131,6 +134,7 @@ impl World {
             failing: BTreeSet::new(),
             lost: BTreeSet::new(),
             held_back: BTreeSet::new(),
+            evicted: BTreeSet::new(),
             withholds_receipts: false,
             inquiries: 0,
             balance: Credits::MAX_SUPPLY,
@@ -196,6 +200,29 @@ impl World {
             ends: sector.ends,
             seats: std::array::from_fn(seat),
             retired: Vec::new(),
+        })
+    }
+
+    /// Only a node that has been evicted has one.
+    pub(crate) fn status_of(&self, id: PublicKey) -> Option<NodeStatus> {
+        self.evicted.contains(&id).then(|| NodeStatus {
+            id,
+            index: protocol::NodeId(0),
+            address: String::new(),
+            operator: id,
+            region: String::new(),
+            standing: Standing::Leaving,
+            present: false,
+            evidence: <_>::default(),
+            replicas: 0,
+            faulty_replicas: 0,
+            segments: 0,
+            capacity_segments: 0,
+            balance: Credits::ZERO,
+            withheld: Credits::ZERO,
+            collateral: Credits::ZERO,
+            suspended: Credits::ZERO,
+            maintenance_until: None,
         })
     }
 

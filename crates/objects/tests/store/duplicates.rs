@@ -159,3 +159,29 @@ async fn a_lost_sector_is_not_renewed_for_a_file_that_has_a_sound_place() {
     let is_renewed = |id| standin.world.borrow().sectors[&id].ends > first_end;
     assert_eq!([first, second].map(is_renewed), [false, true]);
 }
+
+#[tokio::test]
+async fn a_second_place_is_renewed_while_its_nodes_are_away_but_not_once_all_are_evicted() {
+    let (standin, folder) = start(6).await;
+    let home = folder.path().join("gateway");
+    let (_, piece) = save(&standin, &home).await;
+    let places = [piece, duplicate(&standin, piece), duplicate(&standin, piece)];
+    let rests_on = async |store: &Store| claim_of(store, "file").await.pieces[0].place.sector;
+    let own = run(&standin, &home, rests_on).await;
+    let others = Vec::from_iter(places.into_iter().filter(|it| *it != own));
+    let (away, dead, first_end) = (others[0], others[1], make_due(&standin));
+    standin.change(|world| {
+        world.failing.extend([away, dead]);
+        for (number, node) in (0..).zip(&mut world.sectors.get_mut(&dead).unwrap().nodes) {
+            node.key = protocol::PublicKey([number; 32]);
+            world.evicted.insert(node.key);
+        }
+    });
+    run(&standin, &home, async |store| {
+        until_all_outlast(&standin, &[own, away], first_end).await;
+        // By now any renewal that was sent beside those has applied too.
+        write(store, "later", fixtures::file(), Some(b"bytes")).await;
+    })
+    .await;
+    assert!(standin.world.borrow().sectors[&dead].ends <= first_end, "a dead sector was renewed");
+}
