@@ -13,9 +13,15 @@
 
 We rejected letting the lane's owner vouch in place of its nodes. A gateway is often put back from the same snapshot as the verifiers, and the loss would return.
 
+Another tester, also a model, read that change and found two faults in it, which tests confirmed.
+
+- A catalogue that had recorded all of a dead lane stayed incomplete after the nodes were evicted. The gateway now remembers what it had recorded there, and compares that once the lane has closed.
+- A retry of an unanswered write joined it, and so waited for the lane too. After two attempts to close the lane, such a retry now makes a version of its own.
+
 **The tests** are `uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_stay_away` and those in `crates/objects/tests/store/unclosed.rs`.
 
-**The cost.** Such a start takes 10 s longer. Until the lane closes, a key with an unanswered write gives conditional writes 409, and a request that waits for the writes in flight under its prefix is refused.
+**The cost.** Such a start takes 10 s longer. Until the lane closes, a key with an unanswered write gives conditional writes 409, and a request that waits for the writes in flight under its prefix is refused. A repeated completion of a multipart upload waits. If the lane turns out to have kept a write that was sent again, both versions are saved and charged.
 
 **What remains.** A catalogue is not known to be intact after its machine has rebooted, or if several gateways share it. Its gateway then waits as for any unread sector, by default until the network would repair one, and goes into service incomplete until a node returns or all three are evicted.
-Nothing in reach tells that case from one in which the catalogue and the verifiers were put back to just before a receipt.
+Nothing in reach tells that case from one in which the catalogue and the verifiers were put back to just before a receipt. `an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot` is expected to fail.
+If that gateway restarts again before a used lane's dead nodes are evicted, it forgets that it had all of the lane, and the sector must be named in `lost_sectors`.

@@ -161,6 +161,22 @@ impl Catalogue {
         self.db.write(move |db| retired.iter().try_for_each(|&id| forget(db, id))).await
     }
 
+    /// For a retired run that cannot be settled. A retry of one of its writes then makes a version of
+    /// its own, unless it ends an upload or changes an existing version.
+    pub async fn let_retries_pass(&self, retired: RunId) -> Result<()> {
+        let write = move |db: Db| {
+            let sql = "SELECT version, fingerprint FROM intents
+                       WHERE run = ?1 AND upload = 0 AND retags = 0 AND length(fingerprint) > 1";
+            let read = |row: &Row| Ok((row.get::<i64>(0)?, row.get::<Vec<u8>>(1)?));
+            for (version, print) in all(db, sql, (retired.0,), read)? {
+                let rest = print.get(blake3::OUT_LEN..).unwrap_or_default();
+                run(db, "UPDATE intents SET fingerprint = ?2 WHERE version = ?1", (version, rest))?;
+            }
+            Ok(())
+        };
+        self.db.write(write).await
+    }
+
     pub async fn is_in_flight(&self, version: Serial) -> Result<bool> {
         let sql = "SELECT 1 FROM intents WHERE version = ?1";
         self.db.read(move |db| exists(db, sql, (version.0,))).await

@@ -73,6 +73,11 @@ pub(crate) struct Recovery {
     wait_for_gaps: Duration,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
+    /// The root over the batches that our earlier runs recorded in each sector, as the start found
+    /// them, if the sector's run had left no write in flight.
+    own_roots: Mutex<BTreeMap<SectorId, SectorRoot>>,
+    /// The sectors that the last attempt at a takeover could not close.
+    unclosed: Mutex<BTreeSet<SectorId>>,
     saves: Saves,
     upload_notes: UploadNotes,
 }
@@ -99,6 +104,8 @@ impl Recovery {
                 .stale_after()
                 .map_or(until_repair, |after| after.min(until_repair)),
             floor: Mutex::default(),
+            own_roots: Mutex::default(),
+            unclosed: Mutex::default(),
             saves: Saves::default(),
             upload_notes: UploadNotes::under(&options.shared_dir),
         }
@@ -122,17 +129,15 @@ impl Recovery {
             survey.sectors.retain(|sector| !theirs.contains_key(&sector.id));
             survey.progress.held.retain(|sector, _| !theirs.contains_key(sector));
         }
-        let quiet = self.catalogue.quiet_sectors().await?;
-        let own = survey.sectors.iter().filter(|it| !it.open && quiet.contains(&it.id));
-        let own = Vec::from_iter(own);
+        self.note_own_roots().await?;
         self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
-        let mut gaps = self.fill_gaps(is_intact, &own).await?;
+        let mut gaps = self.fill_gaps(is_intact).await?;
         let deadline = Instant::now() + self.wait_for_gaps;
         while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
-            gaps = self.fill_gaps(is_intact, &own).await?;
+            gaps = self.fill_gaps(is_intact).await?;
         }
         if !gaps.is_empty() {
             tracing::error!(
@@ -177,6 +182,12 @@ impl Recovery {
         // The bookmark has no place for a sector that the listing was too old to show.
         if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
             return Err(NoAnswer::Timeout.into());
+        }
+        // A retry that joined a write in such a lane would wait for as long as its nodes are away.
+        let before = std::mem::replace(&mut *lock(&self.unclosed), survey.unclosed().collect());
+        let stuck = survey.unclosed().filter(|sector| before.contains(sector));
+        for run in Vec::from_iter(stuck.map(|sector| theirs[&sector])) {
+            self.catalogue.let_retries_pass(run).await?;
         }
         self.until_ledger_has_our_receipts(&survey).await?;
         let unreadable = Mutex::new(Vec::new());
@@ -320,20 +331,15 @@ impl Recovery {
     pub(crate) async fn retry_gaps(&self) -> Result<(), CatchUpError> {
         if self.leadership.is_leader()
             && self.catalogue.incomplete().is_some()
-            && self.fill_gaps(false, &[]).await?.is_empty()
+            && self.fill_gaps(false).await?.is_empty()
         {
             tracing::info!("every sector has now been read, so the catalogue is complete");
         }
         Ok(())
     }
 
-    /// Tries each gap once, and returns those that remain. The `own` sectors were filled by runs of
-    /// this catalogue that have left no write in flight.
-    async fn fill_gaps(
-        &self,
-        is_intact: bool,
-        own: &[&SectorInfo],
-    ) -> Result<Vec<Gap>, CatchUpError> {
+    /// Tries each gap once, and returns those that remain.
+    async fn fill_gaps(&self, is_intact: bool) -> Result<Vec<Gap>, CatchUpError> {
         self.catalogue
             .doubt_files_paid_before(self.statements.read().await?.doubted_before)
             .await?;
@@ -343,8 +349,7 @@ impl Recovery {
         let latest = gaps.iter().filter_map(|gap| gap.horizon).max();
         let narrow = |mut gap: Gap, mut attempt: Attempt| async move {
             if (attempt.is_given_up || !attempt.unread.is_empty())
-                && let Some(sector) = own.iter().find(|it| it.id == gap.sector)
-                && self.has_every_batch_of(sector).await?
+                && self.has_every_batch_of(gap.sector).await?
             {
                 tracing::info!(sector = %gap.sector, "the catalogue has all that is in this sector");
                 attempt = Attempt::default();
@@ -363,11 +368,24 @@ impl Recovery {
 
     /// A write is in flight from before its batch is sent until it is recorded. So a run that has
     /// recorded a batch's certificate, and has nothing in flight, has recorded all of that batch.
-    async fn has_every_batch_of(&self, sector: &SectorInfo) -> Result<bool, CatchUpError> {
-        let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(false) };
-        let segments = self.catalogue.certified_batches(sector.id).await?;
-        let roots = Vec::from_iter(segments.values().map(|batches| layout.data_root(batches)));
-        Ok(!roots.is_empty() && SectorRoot::of(&roots) == sector.data_root)
+    /// Reading back may record only part of one, so this comes first.
+    async fn note_own_roots(&self) -> Result<(), CatchUpError> {
+        let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(()) };
+        for sector in self.catalogue.quiet_sectors().await? {
+            let segments = self.catalogue.certified_batches(sector).await?;
+            let roots = Vec::from_iter(segments.values().map(|batches| layout.data_root(batches)));
+            if !roots.is_empty() {
+                lock(&self.own_roots).insert(sector, SectorRoot::of(&roots));
+            }
+        }
+        Ok(())
+    }
+
+    async fn has_every_batch_of(&self, sector: SectorId) -> Result<bool, CatchUpError> {
+        let Some(root) = lock(&self.own_roots).get(&sector).copied() else { return Ok(false) };
+        let question = Locate(sector);
+        let found = self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
+        Ok(found.is_some_and(|it| !it.open && it.data_root == root))
     }
 
     async fn read_back<F: Future<Output = Result<(), CatchUpError>>>(

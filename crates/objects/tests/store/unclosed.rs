@@ -80,3 +80,68 @@ async fn a_rebuild_takes_an_unclosed_lane_for_unread_and_finds_its_files_once_it
     }))
     .await;
 }
+
+#[tokio::test]
+async fn a_write_that_an_unclosed_lane_keeps_in_flight_can_be_sent_again() {
+    let (standin, folder) = start(6).await;
+    let (home, owner) = (folder.path().join("gateway"), folder.path().display().to_string());
+    run_witnessed(&standin, options_in(&home), Witness::of(&owner), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let before = standin.world.borrow().batches().count();
+        standin.change(|world| world.withholds_receipts = true);
+        tokio::select! {
+            () = write(store, "file", fixtures::file(), Some(b"bytes")) => unreachable!(),
+            () = standin.until(|world| world.batches().count() > before) => {}
+        }
+    })
+    .await;
+    standin.change(|world| {
+        world.withholds_receipts = false;
+        world.held_back.extend(world.sectors.keys());
+    });
+    starts(run_witnessed(&standin, options_in(&home), Witness::of(&owner), async |store| {
+        let retry = || write(store, "file", fixtures::file(), Some(b"bytes"));
+        while timeout(Duration::from_secs(3), retry()).await.is_err() {}
+        assert_eq!(contents(store, &["file"]).await.0, [Some(b"bytes".to_vec())]);
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_catalogue_that_has_all_of_a_dead_lane_is_complete_once_that_has_closed() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    run(&standin, &home, async |store| write(store, "", Kind::Bucket, None).await).await;
+    standin.change(|world| world.holds_seals = true);
+    let dead = run(&standin, &home, async |store| {
+        write(store, "lost", fixtures::file(), Some(&BYTES)).await;
+        store.writes.until_idle().await;
+        claim_of(store, "lost").await.pieces[0].place.sector
+    })
+    .await;
+    standin.change(|world| _ = (world.held_back.insert(dead), world.lost.insert(dead)));
+    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
+    run_with(&standin, hasty, async |store| {
+        assert!(store.reads.incomplete().is_some());
+        standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
+        until("the gap closes", async || store.reads.incomplete().is_none()).await;
+    })
+    .await;
+}
+
+/// See `journal/bug-absent-lane-stops-uploads.md`.
+#[tokio::test]
+#[should_panic(expected = "an unused lane makes a whole catalogue incomplete")]
+async fn an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    run(&standin, &home, async |store| write(store, "", Kind::Bucket, None).await).await;
+    standin.change(|world| {
+        let unused = world.sectors.iter().filter(|(_, it)| it.batches.is_empty());
+        world.held_back.extend(unused.map(|(id, _)| id));
+    });
+    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
+    let incomplete =
+        starts(run_with(&standin, hasty, async |store| store.reads.incomplete())).await;
+    assert_eq!(incomplete, None, "an unused lane makes a whole catalogue incomplete");
+}
