@@ -14,3 +14,6 @@ The pause alone was not enough, because every batch that had waited took a lane 
 The price is up to 4 s more once the nodes recover. With eight seeds every file was saved, the slowest after 32 s. We did not repeat the chaos run.
 
 **Left alone.** A node that is too busy for a first batch still reports its free pads. Reporting none would save more sectors, but a gateway refuses small uploads after 2 s without pads, so a short delay could become a refusal.
+
+We later wrote a test for that with a real node, and it passed with no change: the node showed no free pads while it was too busy. So that change may gain little.
+What is still lost is each spare lane that is sent a first batch, and a probe cannot tell a busy node from one whose pads are all lent. Asking the nodes before each first batch has not been tried. `nodes_that_are_busy_for_a_moment_cost_no_sector` is expected to fail.

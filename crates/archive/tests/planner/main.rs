@@ -354,6 +354,18 @@ fn nodes_that_are_busy_for_a_while_cost_few_new_sectors() {
     assert!(busy <= calm * 4, "sectors were wasted: {busy}, against {calm}");
 }
 
+/// See `journal/bug-busy-nodes-cost-sectors.md`.
+#[test]
+#[should_panic(expected = "the gateway has paid for the nodes' delay")]
+fn nodes_that_are_busy_for_a_moment_cost_no_sector() {
+    let sectors = |faults: &[_]| {
+        let file = File { tenant: LAB, size_bytes: 1000, arrives: START };
+        Run::of(one_machine(), 1, faults, vec![file]).network.sectors()
+    };
+    let (calm, busy) = (sectors(&[]), sectors(&[(Fault::Busy, START..START + seconds(2))]));
+    assert!(busy <= calm + 1, "the gateway has paid for the nodes' delay");
+}
+
 #[test]
 fn files_wait_for_busy_nodes_and_are_saved_soon_after_them() {
     let busy = START..START + seconds(30);

@@ -274,3 +274,17 @@ fn no_region_is_left_out_if_some_of_its_nodes_answer_or_if_no_node_anywhere_does
         }
     }
 }
+
+#[test]
+fn sectors_with_data_make_way_as_soon_as_a_node_of_them_all_is_out_of_reach() {
+    let mut world = World::with_a_lone_node(64);
+    let content = Content::Piece(Profile::rig().segment_bytes());
+    let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: true };
+    (0..40).for_each(|_| _ = world.planner.add(upload.clone(), world.now));
+    world.wait(seconds(5));
+    for (lane, kept) in Vec::from_iter(world.lanes.extract_if(.., |_, kept| *kept > 0)) {
+        world.tell(Event::LaneClosed { lane, kept });
+    }
+    world.flaws.insert(LONE, Flaw::CutOff);
+    assert!(world.saves_within(seconds(15)), "uploads wait for a window");
+}
