@@ -43,6 +43,12 @@ impl Catalogue {
         self.db.read(read).await
     }
 
+    /// The furthest window until which any listed or locked file is paid for.
+    pub async fn furthest_paid(&self) -> Result<Window> {
+        let sql = "SELECT coalesce(max(paid), 0) FROM due_totals";
+        Ok(self.db.read(move |db| first(db, sql, (), |row| row.get(0))).await?.unwrap_or_default())
+    }
+
     /// The buckets with a file that is paid for no longer than this, the most urgent first. It takes
     /// one seek for each bucket, however many files there are.
     pub async fn buckets_due_by(&self, window: Window) -> Result<Vec<Bucket>> {

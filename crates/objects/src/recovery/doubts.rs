@@ -73,7 +73,13 @@ impl Recovery {
     /// service. The ledger keeps no trace of one, so a backup then looks like the latest catalogue.
     pub(super) async fn is_a_term_old(&self) -> Result<bool, CatchUpError> {
         let served_in = self.catalogue.served_in().await?;
-        Ok(served_in.after(self.profile.term_windows) <= self.network.time().await?.window)
+        let now = self.network.time().await?.window;
+        let Some(a_term_ago) = now.0.checked_sub(self.profile.term_windows).map(Window) else {
+            return Ok(false);
+        };
+        // Earlier releases noted no window. But nothing is paid for further ahead than an upload is.
+        Ok(served_in <= a_term_ago
+            && self.catalogue.furthest_paid().await? <= self.schedule.first_paid(a_term_ago))
     }
 
     /// A sector that has ended never returns, so one that is on the ledger was kept throughout.

@@ -298,6 +298,26 @@ async fn a_catalogue_that_has_served_within_a_term_doubts_nothing_without_its_us
     .await;
 }
 
+#[tokio::test]
+async fn nor_does_one_from_an_earlier_release_that_has_saved_a_file_within_a_term() {
+    let (standin, folder) = start(3).await;
+    let [home, tenants] = ["gateway", "kept"].map(|name| folder.path().join(name));
+    copy_files(folder.path(), &tenants);
+    standin.change(|it| it.window = protocol::Window(2 * standin.genesis.profile.term_windows));
+    let settings = Settings { public_acl: true, ..Settings::default() };
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Settings(settings.clone().into()), None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    copy_files(&tenants, folder.path());
+    Site::Sqlite(home.join("catalogue.sqlite")).run_sql("UPDATE head SET served_in = 0").unwrap();
+    run(&standin, &home, async |store| {
+        assert_eq!(store.reads.settings_to_show(&fixtures::bucket()).await.unwrap(), settings);
+    })
+    .await;
+}
+
 /// Saves "file", and then "lost" and `more` in a sector that is then lost. Gives that sector.
 async fn lose_the_last_sector(
     standin: &StandIn,
