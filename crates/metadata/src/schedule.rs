@@ -137,7 +137,12 @@ impl Schedule {
             }
         });
         let renewal_ms = calendar.end_of(now.after(self.step)).0 - calendar.end_of(now).0;
-        Outlook { renewal_price, renewal_s: renewal_ms / 1000, reserve, limit }
+        // With a very short term, a file is overdue before the job has had its turn.
+        let is_overdue =
+            |paid: &Window| *paid <= self.overdue_by(now) && paid.after(2) <= self.due_by(now);
+        let earliest = dues.iter().map(|due| due.0).min().filter(|_| reserve <= balance);
+        let overdue = earliest.filter(is_overdue).map(|paid| calendar.end_of(paid));
+        Outlook { renewal_price, renewal_s: renewal_ms / 1000, reserve, limit, overdue }
     }
 
     fn cost_to_outlast(&self, dues: &[(Window, Credits)], now: Window, window: Window) -> u64 {

@@ -26,6 +26,10 @@ pub struct Outlook {
     pub reserve: Credits,
     /// Where the credit runs out. `None` if there is nothing to renew.
     pub limit: Option<CreditLimit>,
+    /// Until when the earliest file is paid for, if the gateway should have renewed it long ago and the
+    /// tenant has the credit. The tenant is to be warned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overdue: Option<UnixTime>,
 }
 
 /// The first renewal that a tenant's balance does not cover.

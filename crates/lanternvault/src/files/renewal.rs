@@ -59,7 +59,19 @@ impl SetRenewal {
     }
 }
 
+pub(crate) fn warn_if_overdue(outlook: &Outlook) {
+    if let Some(paid_until) = outlook.overdue {
+        note(format_args!(
+            "warning: the gateway has failed to renew files that are paid for only until {}: tell \
+             whoever runs it, or keep them with `renew --days` and a key of your own",
+            date(paid_until),
+        ));
+    }
+}
+
+/// The gateway's own credit may be what is short.
 pub(crate) fn warn_if_credit_is_short(outlook: &Outlook) {
+    warn_if_overdue(outlook);
     if let Some(limit) = outlook.limit.filter(|limit| limit.shortfall > Credits::ZERO) {
         note(format_args!(
             "warning: your credit pays for your files only until {}, and after {} they start to be \

@@ -37,7 +37,7 @@ impl Balance {
             warn_if_credit_is_short(&outlook);
             let [left, paid, price] =
                 [balance, spent, outlook.renewal_price].map(|amount| count(amount.0, "credit"));
-            let lasts_until = outlook.limit.map(|limit| date(limit.lasts_until));
+            let lasts_until = outlook.overdue.or(outlook.limit.map(|it| it.lasts_until)).map(date);
             let renewals = lasts_until.as_ref().map(|date| {
                 let period = span(Duration::from_secs(outlook.renewal_s));
                 format!("; at {price} every {period}, that keeps your files until {date}")

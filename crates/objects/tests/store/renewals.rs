@@ -150,3 +150,31 @@ async fn switching_renewal_on_keeps_a_file_that_is_in_its_last_window() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lab_with_credit_is_told_while_the_gateway_fails_to_renew_its_files() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let is_told = async |store: &Store| {
+        store.leadership.confirm_lease().await.unwrap();
+        store.accounts.quote("lab", &[]).await.unwrap().outlook.overdue.is_some()
+    };
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        refuse_renewal(&standin, &home, claim_of(store, "file").await.record.place.sector).await;
+        make_due(&standin);
+        assert!(!is_told(store).await);
+    })
+    .await;
+    standin.change(|world| world.window = Window(standin.genesis.profile.term_windows - 1));
+    run(&standin, &home, async |store| {
+        assert!(is_told(store).await);
+        standin.change(|world| world.unrenewable.clear());
+        let is_renewed =
+            async || store.retention.renew_on_request(fixtures::bucket()).await.is_ok();
+        until("the renewal", is_renewed).await;
+        assert!(!is_told(store).await);
+    })
+    .await;
+}

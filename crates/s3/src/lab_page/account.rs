@@ -81,6 +81,11 @@ fn credit(quote: &Quote) -> Markup {
 
 fn warning(outlook: &Outlook) -> Markup {
     html! {
+        @if let Some(paid_until) = outlook.overdue {
+            p .notice.bad {
+                "This gateway has failed to renew files that are paid for only until " (date(paid_until)) ". Tell whoever runs it, or files may be lost."
+            }
+        }
         @if let Some(limit) = short_limit(outlook) {
             p #short .notice.bad {
                 "Your credit keeps all your files only until " (date(limit.lasts_until)) ". Ask whoever runs this gateway for "

@@ -114,6 +114,7 @@ pub(super) enum Renewal {
     On,
     Off,
     ShortOfCredit,
+    Overdue,
     Unlisted,
     Locked,
     #[default]
@@ -126,6 +127,7 @@ impl Renewal {
             Self::On => "Renewed from the lab's credit",
             Self::Off => "Will not be renewed: renewal is off",
             Self::ShortOfCredit => "May not be renewed: the lab's credit is short",
+            Self::Overdue => "May not be renewed: the gateway is failing to renew files",
             Self::Unlisted => "Will not be renewed: the gateway does not list it",
             Self::Locked => "Renewed while it is locked, even if it is deleted",
             Self::Unknown => "The gateway did not say whether it renews it",

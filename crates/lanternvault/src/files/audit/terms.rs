@@ -10,6 +10,7 @@ use protocol::Credits;
 use super::report::{Finding, Renewal};
 use crate::files::Place;
 use crate::files::dates::timestamp;
+use crate::files::renewal::warn_if_overdue;
 
 /// Whatever the gateway does not tell is left unknown, and the report says so.
 pub(super) struct Terms {
@@ -17,6 +18,8 @@ pub(super) struct Terms {
     pub(super) credit_lasts_until: Option<Timestamp>,
     /// Whether the credit falls short of the next renewal of every file. A limited key is not told.
     is_credit_short: Option<bool>,
+    /// Whether the gateway has long failed to renew some of the lab's files.
+    is_overdue: bool,
     /// By URL.
     ends: HashMap<String, Timestamp>,
 }
@@ -28,7 +31,8 @@ impl Terms {
             place.list(async |prefix| s3.dated_survey(&place.bucket, prefix, "").await),
             s3.account()
         );
-        let limit = account.ok().map(|it| it.outlook.limit);
+        let outlook = account.ok().map(|it| it.outlook).inspect(warn_if_overdue);
+        let limit = outlook.map(|it| it.limit);
         let ends = listing.unwrap_or_default().files.into_iter().filter_map(|file| {
             Some((place.with_key(file.key).to_string(), timestamp(file.ends?)?))
         });
@@ -36,6 +40,7 @@ impl Terms {
             renewal_is_on: renewal.ok().map(|it| it.is_on),
             credit_lasts_until: limit.flatten().and_then(|it| timestamp(it.lasts_until)),
             is_credit_short: limit.map(|it| it.is_some_and(|it| it.shortfall > Credits::ZERO)),
+            is_overdue: outlook.is_some_and(|it| it.overdue.is_some()),
             ends: ends.collect(),
         }
     }
@@ -49,6 +54,7 @@ impl Terms {
             Some(true) => match self.is_credit_short {
                 None => Renewal::Unknown,
                 Some(true) => Renewal::ShortOfCredit,
+                Some(false) if self.is_overdue => Renewal::Overdue,
                 Some(false) => Renewal::On,
             },
         };
