@@ -241,6 +241,27 @@ async fn a_gateway_that_has_been_further_than_it_remembers_catches_up_before_it_
     assert!(since.contains("reading back") && !since.contains("so reads are served"));
 }
 
+/// The verifiers keep stamps only in memory. See `journal/bug-snapshot-with-memory.md`.
+#[tokio::test]
+#[should_panic(expected = "an old catalogue is taken for whole")]
+async fn a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted() {
+    let rig = three_nodes().start().await;
+    let (gateway, snapshot) = (&rig.gateways()[0], rig.path("snapshot"));
+    rig.save("key", &random_bytes(1000)).await;
+    let witness = witness_of(gateway);
+    let copy = || (copy_files(&gateway.data_dir, &snapshot), fs::read(&witness).unwrap()).1;
+    let memory = gateway.while_frozen(copy).await;
+    rig.save("new", &random_bytes(1000)).await;
+    join_all(rig.verifiers().iter().chain([gateway]).map(Process::kill)).await;
+    join_all(rig.verifiers().iter().map(Process::restart)).await;
+    gateway.empty_data_dir();
+    copy_files(&snapshot, &gateway.data_dir);
+    fs::write(&witness, memory).unwrap();
+    gateway.restart().await;
+    first_answer(&rig.s3(), "key").await.unwrap();
+    assert!(!gateway.log().contains("so reads are served"), "an old catalogue is taken for whole");
+}
+
 fn witness_of(gateway: &Process) -> PathBuf {
     let open_files = fs::read_dir(format!("/proc/{}/fd", gateway.pid().unwrap().as_raw_nonzero()));
     let mut paths = open_files.unwrap().filter_map(|it| it.ok()?.path().read_link().ok());
