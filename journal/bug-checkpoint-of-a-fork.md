@@ -42,6 +42,8 @@ If f+1 are not, it answers nothing, leaves the lease alone, and logs that the ca
 
 **The test** is `a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied`.
 
+An independent tester, a model, then showed that a lone gateway whose witness vouched for its catalogue served reads before that check, and went on. It now asks before it opens, unless the ledger is halted. The test is `nor_does_one_that_is_as_its_gateway_left_it`.
+
 **The cost.** A start takes one more round trip, and the catalogue has one more column, which is written every eight slots.
 
 **What remains.** Verifiers cannot tell if they run release 0.2, have deleted the blocks of that height, or have since passed a handover that began a new chain. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use client::{LogWitness, NoAnswer};
 use futures::future::join_all;
+use protocol::calls::history::HasBlock;
 use protocol::calls::question::{Locate, Now, SectorsOf};
 use protocol::calls::witness::LogMark;
 use protocol::{Action, Committee, Peer, SecretKey, SectorId, Signed};
@@ -362,6 +363,24 @@ async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
     gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
     assert!(first_answer(&rig.s3(), "file").await == Some(bytes));
+}
+
+/// A gateway that kept its lease on the fork has a witness, which vouches for its catalogue.
+#[tokio::test]
+async fn nor_does_one_that_is_as_its_gateway_left_it() {
+    let rig = three_nodes().start().await;
+    let gateway = &rig.gateways()[0];
+    rig.save("file", &random_bytes(1000)).await;
+    gateway.kill().await;
+    let another =
+        |mark: &Signed<LogMark>| HasBlock { height: mark.statement.height, block: [1; 32] };
+    let blocks =
+        hex::encode(codec::encode(&Vec::from_iter(marks_of(&rig, gateway).iter().map(another))));
+    gateway::run_sql(&gateway.config(), &format!("UPDATE head SET last_blocks = x'{blocks}'"))
+        .unwrap();
+    gateway.restart().await;
+    wait_for("a refusal", async || gateway.log().contains("this catalogue ran on a fork")).await;
+    assert!(!gateway.log().contains("so reads are served"), "it serves from the fork's catalogue");
 }
 
 /// Closes the sectors of a gateway that is stopped.

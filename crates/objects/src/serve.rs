@@ -10,6 +10,7 @@ use futures::future::OptionFuture;
 use protocol::LeaseId;
 
 use crate::Store;
+use crate::context::ASK_TIMEOUT;
 use crate::failure::CatchUpError;
 use crate::retention::Rescue;
 
@@ -163,6 +164,10 @@ async fn recover(
             Ok(Some(lease)) => return Ok(lease),
             Ok(None) => {}
             Err(CatchUpError::Leased) if is_intact => return Err(DEPOSED),
+            Err(CatchUpError::Forked) if is_intact => {
+                insist(|| async { witness.map_or(Ok(()), Witness::dismiss) }).await;
+                return Err("its catalogue is from a fork");
+            }
             // The next attempt would take a new lease, and close the sectors that this one opened.
             Err(error) if store.leadership.has_opened_sectors() => {
                 tracing::warn!(%error, "cannot catch up yet");
@@ -179,7 +184,21 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
     let Some(held) = store.handles.catalogue.witnessed_lease(witness).await? else {
         return Ok(false);
     };
-    let current = store.leadership.current_lease().await?;
+    let blocks = store.handles.catalogue.last_blocks().await?;
+    let is_forked = async {
+        tokio::select! {
+            biased;
+            said = store.handles.network.are_of_a_fork(blocks, ASK_TIMEOUT) => {
+                said.map_err(CatchUpError::AheadOfLedger)
+            }
+            // The verifiers that are left may never get the last block, and reads must go on.
+            () = store.leadership.until_halted() => Ok(false),
+        }
+    };
+    let (current, is_forked) = tokio::try_join!(store.leadership.current_lease(), is_forked)?;
+    if is_forked {
+        return Ok(false);
+    }
     Ok(current.is_some_and(|it| it == held || Some(it) == witness.next_lease()))
 }
 

@@ -26,6 +26,12 @@ impl Leadership {
         }
     }
 
+    pub(crate) async fn until_halted(&self) {
+        while self.last_said().is_none_or(|it| it.currency != Currency::Aged) {
+            self.next_members().await;
+        }
+    }
+
     pub(crate) async fn until_halt_is_over(&self) {
         let question = ConfirmLease(self.network.key().public());
         let is_in_step = |said: &LeaseConfirmation| said.currency != Currency::Aged;
