@@ -83,7 +83,9 @@ async fn get_does_not_merge_two_files_on_a_disk_that_ignores_case() {
         get.env("LD_PRELOAD", rig.path("no_case.so"));
         let ran = Ran::of(get.args(["get", from, &to, KEEPING, "--accept-changes"])).await;
         assert_names(&ran, "this disk ignores case");
-        assert_eq!(read(&rig, &format!("{to}/t.csv")), "temperatures");
+        let fetched = fs::read_dir(rig.path(&to)).unwrap();
+        let fetched = fetched.map(|file| fs::read_to_string(file.unwrap().path()).unwrap());
+        assert_eq!(Vec::from_iter(fetched), ["temperatures"]);
 
         rig.cli(["get", from, &number.to_string(), KEEPING]).await.ok();
         let both = ["T", "t"].map(|name| read(&rig, &format!("{number}/{name}.csv")));
