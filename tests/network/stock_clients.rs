@@ -132,6 +132,7 @@ async fn assert_s5cmd_fails_to_sync(rig: &Rig) {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the local file is deleted")]
 async fn s5cmd_deletes_nothing_after_a_refused_listing() {
     let rig = with_the_gateway_down().await;
     begin_catching_up(&rig).await;
