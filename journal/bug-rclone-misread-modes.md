@@ -8,4 +8,6 @@
 
 **Test.** `tests/clients/attributes.sh` reads one file's mode through both.
 
-**The cost.** Two bytes a file. Entries are certified and never change, so files that an earlier `put` saved keep their decimal modes, and rclone still misreads those. The gateway could rewrite the header as it serves it, but then S3 would not return the metadata that it was given.
+**The cost.** Two bytes a file. Entries are certified and never change, so files that an earlier `put` saved keep their decimal modes, as do those of s3fs.
+
+**Those files.** The gateway gives a plain file's decimal mode in octal, to rclone only. So rclone does not get that one value exactly as it was saved, and nor does a copy that it makes elsewhere. We first rejected this for that reason, but a private file that comes back writable by all is worse. The same script tests it, with a file that s3fs saved.

@@ -23,6 +23,8 @@ mkdir mount/hollow
 ln --symbolic /etc/passwd mount/link
 fusermount -u mount
 trap - EXIT
+rclone copyto --metadata "lanternvault:$BUCKET/s3fs" from-decimal
+has %a from-decimal 750
 
 "$LANTERNVAULT" get "s3://$BUCKET" out 2> warnings
 has "%a %.2Y" out/rclone "750 1000000000.25"

@@ -297,3 +297,21 @@ async fn a_write_only_key_saves_a_lost_file_again_but_not_one_that_is_kept() {
     let other = instrument.put(BUCKET, "file", random_bytes(1000)).await;
     assert_refused(other, (403, "AccessDenied"));
 }
+
+#[tokio::test]
+async fn no_file_ends_while_the_tenants_file_is_missing() {
+    let profile = Profile { open_windows: 1, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(10));
+    let (s3, tenants) = (rig.s3(), config(&rig).tenants_file);
+    rig.save("file", &bytes).await;
+    fs::rename(&tenants, rig.path("away")).unwrap();
+    let (was_ready, listing) = (s3.is_ready().await, s3.list(BUCKET, "").await);
+    rig.gateways()[0].kill().await;
+    rig.gateways()[0].restart().await;
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 5).await;
+
+    fs::rename(rig.path("away"), tenants).unwrap();
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.read("file").await.unwrap(), bytes);
+    assert!(!was_ready && listing.is_err_and(|error| error.is_refusal()));
+}

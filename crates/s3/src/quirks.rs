@@ -6,22 +6,20 @@ use std::time::Duration;
 use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Request, Version};
+use rustix::fs::FileType;
 use s3s::HttpResponse;
 use s3s::dto::StreamingBlob;
 
 use super::headers::text;
-use super::mend::edit;
 use super::request::parameter;
 
+const MODE: &str = "x-amz-meta-mode";
 /// mc tries ten times, so its listing outlasts two minutes of refusals.
 const MC_PAUSE: Duration = Duration::from_secs(12);
 
 /// A client that would take the failure of its request for a success.
 #[derive(Clone, Copy)]
 pub(crate) enum Heedless {
-    /// `sync --delete` empties its destination unless the code is `AccessDenied` or `NoSuchBucket`.
-    /// It names only its SDK, which goes by the status in deciding to try again.
-    S5cmd,
     /// `mirror` exits with 0 whatever the error, and uses up its tries within 4 s.
     Mc,
     /// A failed upload counts only if `errno` is set after its abort. A new connection sets that,
@@ -33,7 +31,6 @@ impl Heedless {
     pub(crate) fn of<B>(request: &Request<B>) -> Option<Self> {
         let is_listing = || parameter(request.uri(), "list-type").is_some();
         match agent(request.headers()) {
-            it if it.starts_with("aws-sdk-go/") && is_listing() => Some(Self::S5cmd),
             it if it.starts_with("MinIO ") && it.contains(" mc") && is_listing() => Some(Self::Mc),
             it if it.starts_with("htslib/") && !request.method().is_safe() => Some(Self::Htslib),
             _ => None,
@@ -51,10 +48,6 @@ impl Heedless {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             _ if !response.status().is_server_error() => {}
-            Self::S5cmd => edit(response, |xml| {
-                let (start, rest) = xml.split_once("<Code>")?;
-                Some(format!("{start}<Code>AccessDenied</Code>{}", rest.split_once("</Code>")?.1))
-            }),
             Self::Mc => tokio::time::sleep(MC_PAUSE).await,
         }
     }
@@ -76,6 +69,22 @@ pub(crate) fn overlooks_a_break(headers: &HeaderMap) -> bool {
 /// release 0.2.0 it gave no name, and every stock client gives one.
 pub(crate) fn heeds_unread_sectors(headers: &HeaderMap) -> bool {
     ["", client::s3::USER_AGENT].contains(&agent(headers))
+}
+
+/// Whether the client is rclone, which reads every mode as octal. s3fs writes them in decimal, as
+/// `put` did up to release 0.2.0.
+pub(crate) fn misreads_modes(headers: &HeaderMap) -> bool {
+    agent(headers).starts_with("rclone/")
+}
+
+/// A plain file's mode has five digits in decimal, and six in octal.
+pub(crate) fn give_mode_in_octal(headers: &mut HeaderMap) {
+    let decimal = text(headers, MODE).filter(|mode| mode.len() == 5).and_then(|it| it.parse().ok());
+    if let Some(mode) = decimal.filter(|&it| FileType::from_raw_mode(it) == FileType::RegularFile)
+        && let Ok(octal) = HeaderValue::try_from(format!("0{mode:o}"))
+    {
+        headers.insert(MODE, octal);
+    }
 }
 
 fn agent(headers: &HeaderMap) -> &str {

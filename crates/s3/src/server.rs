@@ -40,7 +40,7 @@ use super::door::{Door, Pass};
 use super::early::{Early, Hold};
 use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
-use super::quirks::Heedless;
+use super::quirks::{self, Heedless};
 use super::request::parameter;
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
@@ -221,6 +221,7 @@ impl Server {
         let request =
             request.map(|body| Body::http_body(Bounded::new(body, progress.clone(), pace.clone())));
         let (server, to_log, heedless) = (self.clone(), visit.clone(), Heedless::of(&request));
+        let misreads_modes = quirks::misreads_modes(request.headers());
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
             let outcome = ready(bounded).and_then(|()| server.route(request)).await;
@@ -234,6 +235,9 @@ impl Server {
         hold.draw_out(&mut response);
         if let Some(heedless) = heedless {
             Box::pin(heedless.adapt(&mut response)).await;
+        }
+        if misreads_modes {
+            quirks::give_mode_in_octal(response.headers_mut());
         }
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() || skips_continue {
@@ -315,6 +319,7 @@ impl Server {
         request: Request<Body>,
     ) -> S3Result<HttpResponse> {
         let store = &api.store;
+        let tenants = store.roster.now().map_err(Failure::from)?;
         if request.uri().path() == READY_PATH {
             let why = "an upload would fail now: too few nodes or verifiers, or too little credit";
             let is_ready = store.leadership.is_ready().await?;
@@ -325,7 +330,7 @@ impl Server {
         if request.method() == Method::OPTIONS {
             return Box::pin(api.preflight(request)).await;
         }
-        guard::screen(&request, &*store.roster.now().map_err(Failure::from)?)?;
+        guard::screen(&request, &tenants)?;
         let visit = Visit::of(request.extensions())?.clone();
         if let Err(refusal) = guard::check_signed(request.uri(), request.headers()) {
             // If its signature is good, this puts it in the access log.

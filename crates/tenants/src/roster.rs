@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
+use protocol::Credits;
 
-use super::{Access, Holder, TenantError, Tenants};
+use super::{Access, Holder, TenantError, Tenants, file_error};
 
 /// Tells one state of the file from the next, since every edit replaces the file.
 type Stamp = Option<[i64; 4]>;
@@ -60,9 +61,18 @@ impl Roster {
         let stamp = stamp(&self.path);
         let mut latest = lock(&self.latest);
         if latest.0 != stamp {
+            // Only a gateway that has never seen the file may take its absence for having no tenants.
+            self.path.metadata().map_err(file_error(&self.path))?;
             *latest = (stamp, Arc::new(Tenants::read(&self.path)?));
         }
         Ok(latest.1.clone())
+    }
+
+    /// All the credit of a tenant that has files. No tenant is ever removed, so a file that lacks
+    /// it is missing or out of date, and says nothing of its credit.
+    pub fn credit_of(&self, name: &str) -> Result<Credits, TenantError> {
+        let credit = self.now()?.tenants.get(name).map(|tenant| tenant.credit);
+        credit.ok_or_else(|| TenantError::NoSuchTenant(name.into()))
     }
 
     /// Whether the key is still there, with the same tenant, secret and limits, and has not expired.
@@ -94,7 +104,7 @@ mod tests {
     fn a_request_that_outlasts_its_keys_date_is_not_upheld() {
         let folder = tempfile::tempdir().unwrap();
         let roster = Roster::open(folder.path().join("tenants.toml")).unwrap();
-        roster.edit(|it| it.enrol("lab", protocol::Credits::ZERO)).unwrap();
+        roster.edit(|it| it.enrol("lab", Credits::ZERO)).unwrap();
         for (date, is_upheld) in [("9000-01-01", true), ("2001-01-01", false)] {
             let scope = Scope { expires: Scope::parse_expiry(date).ok(), ..Scope::default() };
             let id = roster.edit(|it| it.issue_key("lab", scope)).unwrap().id;

@@ -89,8 +89,10 @@ impl Retention {
             return Ok(());
         }
         let taken = self.accounts.taken(&bucket.tenant).await?;
-        // No file is to end because the tenants' file cannot be read.
-        let mut left = self.accounts.balance(&bucket.tenant, taken).unwrap_or(Credits::MAX_SUPPLY);
+        // No file is to end because the tenants' file cannot be read, or lacks its tenant.
+        let is_known = self.roster.credit_of(&bucket.tenant).is_ok();
+        let balance = self.accounts.balance(&bucket.tenant, taken).ok().filter(|_| is_known);
+        let mut left = balance.unwrap_or(Credits::MAX_SUPPLY);
         let (overdue_by, mut outcome) = (self.schedule.overdue_by(now), Ok(()));
         for has_lapsed in [true, false] {
             let mut after = None;

@@ -149,7 +149,7 @@ impl Retention {
         let (mut tried, mut outcome) = (Tried::default(), Ok(()));
         loop {
             let place = self.writes.permit(&bucket.tenant)?;
-            let credit = self.roster.now()?.credit_of(&bucket.tenant);
+            let credit = self.roster.credit_of(&bucket.tenant)?;
             let intent =
                 Intent::bare(self.run, Name::of_renewals(bucket), credit, self.recovery.floor());
             let due_by = self.schedule.due_by(now);
