@@ -10,7 +10,7 @@
 
 **The tests** are `get_leaves_a_file_whose_only_receipt_has_ended` and `get_replaces_a_file_that_an_earlier_receipt_can_bring_back`.
 
-**The cost.** Each file that is replaced takes a question to the verifiers. If they cannot answer, or only `--network-key` is given, replacing a file in a folder needs `--accept-changes`.
+**The cost.** Each file that is replaced takes a question to the verifiers. If they cannot answer, or only `--network-key` is given, `get` reads the whole old version back instead. Our first fix left every such file, which an independent tester, a model, showed to break a restore with no verifiers. An SSE-C file cannot be read back through a gateway, so it then needs `--accept-changes`.
 
 ## The other direction
 

@@ -173,3 +173,21 @@ async fn no_machine_has_enough_operators_to_hold_every_copy() {
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.0.to_string())).join(" "), operators);
     }
 }
+
+#[tokio::test]
+async fn deletions_at_one_shard_leave_the_receipts_of_a_namesake_at_another() {
+    let home = tempfile::tempdir().unwrap();
+    let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
+    lay_out(home.path(), "localhost", &shards.concat()).await;
+    let script = r#"
+        trap 'kill $(cat net/*/pid)' EXIT
+        at() ( . net/shards/$1/env; shift; lanternvault "$@" --receipts kept --tenant lab )
+        sh net/hosts/localhost.sh
+        lanternvault layout open machines.toml --dir net
+        for shard in old new; do at $shard put machines.toml s3://lab/file; done
+        at old rm s3://lab/file
+        for command in audit receipts; do at old $command s3://lab --accept-deletions || :; done
+        at new get kept/lab out
+        cmp out/file machines.toml"#;
+    shell(home.path(), script).await.ok();
+}

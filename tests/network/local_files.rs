@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use protocol::{Credits, Profile};
 use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};
@@ -209,6 +210,12 @@ async fn a_key_for_a_folder_does_not_take_the_file_of_that_name_for_deleted() {
     assert_eq!(read(&rig, "out/data"), "monday");
 }
 
+async fn get_with_no_genesis(rig: &Rig) -> Ran {
+    let mut get = rig.command(binary());
+    get.env_remove("LANTERNVAULT_NETWORK").args(["get", FOLDERS[0], "data", KEEPING]);
+    Ran::of(get.arg(format!("--network-key={}", rig.network().genesis().key))).await
+}
+
 #[tokio::test]
 async fn get_leaves_a_file_whose_only_receipt_has_ended() {
     let profile = Profile { open_windows: 1, term_windows: 4, ..small_profile() };
@@ -216,14 +223,16 @@ async fn get_leaves_a_file_whose_only_receipt_has_ended() {
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     rig.cli(["renewal", "s3://lab", "off"]).await.ok();
     write(&rig, "data/notes", "monday");
-    rig.cli(["put", "data", FOLDERS[0]]).await.ok();
+    rig.cli(["put", "data", FOLDERS[0], KEEPING]).await.ok();
     rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 2).await;
 
     write(&rig, "later/notes", "tuesday");
-    rig.cli(["put", "later", FOLDERS[0]]).await.ok();
-    let ran = rig.cli(["get", FOLDERS[0], "data"]).await;
-    assert_eq!(read(&rig, "data/notes"), "monday");
-    assert_names(&ran, "not shown to be kept");
+    rig.cli(["put", "later", FOLDERS[0], KEEPING]).await.ok();
+    let ran = rig.cli(["get", FOLDERS[0], "data", KEEPING]).await;
+    for ran in [ran, get_with_no_genesis(&rig).await] {
+        assert_eq!(read(&rig, "data/notes"), "monday");
+        assert_names(&ran, "not shown to be kept");
+    }
 }
 
 #[tokio::test]
@@ -232,6 +241,17 @@ async fn get_replaces_a_file_that_an_earlier_receipt_can_bring_back() {
     write(&rig, "later/notes", "tuesday");
     rig.cli(["put", "later", FOLDERS[0], KEEPING]).await.ok();
     rig.cli(["get", FOLDERS[0], "data", KEEPING]).await.ok();
+    assert_eq!(read(&rig, "data/notes"), "tuesday");
+
+    write(&rig, "data/notes", "monday");
+    get_with_no_genesis(&rig).await.ok();
+    assert_eq!(read(&rig, "data/notes"), "tuesday");
+
+    write(&rig, "data/notes", "monday");
+    for verifier in rig.verifiers() {
+        verifier.kill().await;
+    }
+    rig.cli(["get", FOLDERS[1], "data"]).await.ok();
     assert_eq!(read(&rig, "data/notes"), "tuesday");
 }
 
@@ -274,4 +294,65 @@ async fn receipts_and_rm_outlast_a_proxy_that_has_lost_the_gateway() {
         intercepted(&rig, &[name, "s3://lab/data/notes", KEEPING], spoil_each_once).await.ok();
     }
     assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn get_follows_no_link_that_appears_while_it_runs() {
+    let rig = with_saved(&[("deep/notes", "monday")]).await;
+    for folder in ["out", "private"] {
+        fs::create_dir(rig.path(folder)).unwrap();
+    }
+    let link_meanwhile = |line: &str| {
+        if line.contains("receipt=") {
+            symlink(rig.path("private"), rig.path("out/deep")).unwrap();
+        }
+        Verdict::Carry
+    };
+    let ran = intercepted(&rig, &["get", FOLDERS[0], "out"], link_meanwhile).await;
+    assert_eq!(fs::read_dir(rig.path("private")).unwrap().count(), 0);
+    assert_names(&ran, "cannot write out/deep/notes");
+}
+
+#[tokio::test]
+async fn put_follows_no_link_out_of_its_folder_that_appears_after_its_walk() {
+    let rig = three_nodes().start().await;
+    for name in ["data/notes", "data/deep/notes", "data/stays", "private/notes"] {
+        write(&rig, name, name);
+    }
+    let link_meanwhile = |line: &str| {
+        if line.contains("list-type=") && !rig.path("data/notes").is_symlink() {
+            for (name, target) in [("notes", "private/notes"), ("deep", "private")] {
+                fs::rename(rig.path("data").join(name), rig.path(name)).unwrap();
+                symlink(rig.path(target), rig.path("data").join(name)).unwrap();
+            }
+        }
+        Verdict::Carry
+    };
+    let ran = intercepted(&rig, &["put", "data", FOLDERS[0]], link_meanwhile).await;
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["data/stays"]);
+    assert_names(&ran, "outside the folder");
+}
+
+#[tokio::test]
+async fn get_outlasts_a_balancer_that_gives_every_other_request_to_a_failing_gateway() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let is_sound = Cell::new(false);
+    let take_turns = |_: &str| match is_sound.replace(!is_sound.get()) {
+        true => Verdict::Carry,
+        false => Verdict::Answer(503, "ServiceUnavailable"),
+    };
+    intercepted(&rig, &["get", FOLDERS[0], "out"], take_turns).await.ok();
+    assert_eq!(read(&rig, "out/notes"), "monday");
+}
+
+#[tokio::test]
+async fn put_outlasts_a_proxy_that_has_no_connection_left() {
+    let (rig, is_full) = (three_nodes().start().await, Cell::new(true));
+    write(&rig, "data/notes", "monday");
+    let proxy = |line: &str| match line.starts_with("PUT /lab/data") && is_full.take() {
+        true => Verdict::Answer(500, ""),
+        false => Verdict::Carry,
+    };
+    intercepted(&rig, &["put", "data", FOLDERS[0]], proxy).await.ok();
+    assert!(!is_full.get() && rig.read("data/notes").await.unwrap() == "monday");
 }

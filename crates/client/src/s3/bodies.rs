@@ -18,6 +18,7 @@ use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 use tokio_util::io::ReaderStream;
 
+use super::folder::open_within;
 use super::http::{PATIENCE, send};
 use super::{S3, S3Error};
 
@@ -26,6 +27,9 @@ pub(super) const READ_BYTES: usize = 256 << 10;
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
 /// A body from a file may take any time while it moves, since hundreds may share a slow link.
 const MOVING: Patience = Patience { silence: PATIENCE, least_bytes_per_s: 256 };
+
+/// The folder that a file must stay within, if any, and the file's path.
+type Source<'a> = (Option<&'a Path>, &'a Path);
 
 /// What tells that a file has been written to or replaced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,7 +57,7 @@ impl S3 {
     pub(super) async fn send_range(
         &self,
         request: RequestBuilder,
-        path: &Path,
+        (root, path): Source<'_>,
         range: Range<u64>,
         stamp: Option<Stamp>,
     ) -> Result<Response, S3Error> {
@@ -62,7 +66,7 @@ impl S3 {
         let has_changed = Arc::new(AtomicBool::new(false));
         let (counter, flag, file) = (taken_bytes.clone(), has_changed.clone(), path.to_owned());
         // An empty chunk stands for the end, which comes too early if the file has shrunk.
-        let chunks = read_range(path, range).await?.chain(stream::iter([Ok(Bytes::new())]));
+        let chunks = read_range((root, path), range).await?.chain(stream::iter([Ok(Bytes::new())]));
         let chunks = chunks.and_then(move |chunk| {
             let end = counter.fetch_add(chunk.len(), Ordering::Relaxed) + chunk.len();
             let is_stale = match (chunk.is_empty(), end as u64 == size_bytes) {
@@ -93,10 +97,13 @@ impl S3 {
     }
 }
 
-pub(super) async fn md5_of(path: &Path, range: Range<u64>) -> Result<[u8; 16], S3Error> {
-    let path = path.to_owned();
+pub(super) async fn md5_of(
+    (root, path): Source<'_>,
+    range: Range<u64>,
+) -> Result<[u8; 16], S3Error> {
+    let (root, path) = (root.map(Path::to_owned), path.to_owned());
     let hash = move || {
-        let mut file = std::fs::File::open(path)?;
+        let mut file = open_within(root.as_deref(), &path)?;
         file.seek(SeekFrom::Start(range.start))?;
         let mut rest = file.take(range.end - range.start);
         let (mut md5, mut buffer) = (Md5::new(), vec![0; 64 << 10]);
@@ -108,8 +115,19 @@ pub(super) async fn md5_of(path: &Path, range: Range<u64>) -> Result<[u8; 16], S
     daemon::blocking(hash).await.map_err(unreadable)
 }
 
-async fn read_range(path: &Path, range: Range<u64>) -> Result<ReaderStream<Take<File>>, S3Error> {
-    let mut file = File::open(path).await.map_err(unreadable)?;
+pub(super) async fn read_whole((root, path): Source<'_>) -> Result<Vec<u8>, S3Error> {
+    let (root, path, mut bytes) = (root.map(Path::to_owned), path.to_owned(), Vec::new());
+    let read = move || open_within(root.as_deref(), &path)?.read_to_end(&mut bytes).map(|_| bytes);
+    daemon::blocking(read).await.map_err(unreadable)
+}
+
+async fn read_range(
+    (root, path): Source<'_>,
+    range: Range<u64>,
+) -> Result<ReaderStream<Take<File>>, S3Error> {
+    let (root, path) = (root.map(Path::to_owned), path.to_owned());
+    let opened = daemon::blocking(move || open_within(root.as_deref(), &path)).await;
+    let mut file = File::from(opened.map_err(unreadable)?);
     file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
     Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BYTES))
 }
@@ -160,7 +178,7 @@ mod tests {
         };
         let s3 = S3::new(&url, Credentials::new("key", "secret")).unwrap();
         tokio::select! {
-            sent = s3.send_range(s3.http.put(&url), file.path(), 0..FILE_BYTES as u64, None) => sent.map(drop),
+            sent = s3.send_range(s3.http.put(&url), (None, file.path()), 0..FILE_BYTES as u64, None) => sent.map(drop),
             () = gateway => panic!("a silent gateway was waited for without end"),
         }
     }

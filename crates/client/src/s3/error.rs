@@ -85,9 +85,11 @@ impl S3Error {
         matches!(self, Self::Broken(_)) || self.has_code("RequestTimeout") || self.is_from_a_proxy()
     }
 
-    /// Whether a proxy says that its own link to the gateway broke.
+    /// Whether a proxy says that its own link to the gateway broke. nginx answers 500 when it has no
+    /// connection left, and a gateway's own 500 has a code.
     pub fn is_from_a_proxy(&self) -> bool {
         FROM_A_PROXY.into_iter().any(|status| self.has_status(status))
+            || (self.has_status(StatusCode::INTERNAL_SERVER_ERROR) && self.has_code(""))
     }
 
     pub(super) fn has_code(&self, wanted: &str) -> bool {

@@ -3,6 +3,7 @@
 mod bodies;
 mod dots;
 mod error;
+mod folder;
 mod http;
 mod list;
 mod multipart;
@@ -29,6 +30,7 @@ use tokio::sync::Semaphore;
 
 pub use self::bodies::Stamp;
 pub use self::error::S3Error;
+pub use self::folder::make_beneath;
 use self::http::{PATIENCE, body, collect, document, send, text};
 pub use self::list::Listed;
 use self::multipart::PARTS_AT_ONCE;
@@ -193,6 +195,18 @@ impl S3 {
             request = request.header(CACHE_CONTROL, "no-cache");
         }
         Ok(body(send(request, PATIENCE).await?))
+    }
+
+    /// The version that a receipt is for, from the nodes and not from the gateway's cache.
+    pub async fn get_version(
+        &self,
+        receipt: &Receipt,
+    ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
+        let label = &receipt.claim.entry.label;
+        let version = label.version_id().to_string();
+        let url =
+            self.file_url(Method::Get, &label.bucket, &label.key, &[("versionId", &version)], &[])?;
+        Ok(body(send(self.http.get(url).header(CACHE_CONTROL, "no-cache"), PATIENCE).await?))
     }
 
     /// What the gateway says is a file's receipt. [`crate::verify`] tells whether it is.

@@ -148,7 +148,9 @@ impl Upload<'_> {
         let Self { s3, bucket, key, path, .. } = self;
         let _turn = s3.part_turns.acquire().await.expect("it is never closed");
         let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
-        let sent = s3.send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), path, range, None).await?;
+        let sent = s3
+            .send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), (self.root, path), range, None)
+            .await?;
         let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
@@ -207,7 +209,7 @@ impl Upload<'_> {
 
     /// A part's ETag is its MD5. It is the gateway's word, so the receipt is checked as well.
     async fn matches(&self, range: Range<u64>, etag: &str) -> Result<bool, S3Error> {
-        Ok(hex::encode(md5_of(self.path, range).await?) == etag.trim_matches('"'))
+        Ok(hex::encode(md5_of((self.root, self.path), range).await?) == etag.trim_matches('"'))
     }
 }
 

@@ -12,7 +12,7 @@ use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use rusty_s3::{Bucket, S3Action};
 
-use super::bodies::{READ_BYTES, Stamp, md5_of, unreadable};
+use super::bodies::{READ_BYTES, Stamp, md5_of, read_whole};
 use super::http::outcome;
 use super::multipart::{MIN_PART_BYTES, Multipart};
 use super::{Listed, S3, S3Error, SIGNATURE_LIFE, escaped};
@@ -26,6 +26,7 @@ pub struct Upload<'a> {
     pub(super) bucket: Bucket,
     pub(super) key: &'a str,
     pub(super) path: &'a Path,
+    pub(super) root: Option<&'a Path>,
     /// An upload that is taken up keeps those that it was begun with.
     pub(super) headers: &'a [(&'a str, String)],
     pub(super) begun: Mutex<Option<Arc<Multipart>>>,
@@ -42,7 +43,12 @@ pub enum Reached {
     Found(u64),
 }
 
-impl Upload<'_> {
+impl<'a> Upload<'a> {
+    /// With a `root`, which must be canonical, nothing is read through a link that leads out of it.
+    pub fn within(self, root: Option<&'a Path>) -> Self {
+        Self { root, ..self }
+    }
+
     /// Makes one attempt. After a failure, the next sends no part that the gateway has acknowledged.
     /// It never replaces a file that has SSE-C.
     pub async fn send(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
@@ -60,17 +66,17 @@ impl Upload<'_> {
             return self.send_in_parts(size_bytes, report).await;
         }
         // The gateway saves only the bytes that have this hash, which the file had at one moment.
-        let md5 = md5_of(path, 0..size_bytes).await?;
+        let md5 = md5_of((self.root, path), 0..size_bytes).await?;
         stamp.check_unchanged(path)?;
         let put = bucket.put_object(Some(&s3.credentials), key);
         let request = s3.request(Method::PUT, put, headers).header(CONTENT_MD5, BASE64.encode(md5));
         let request = request.header(SPARE_ENCRYPTED_HEADER, "true");
         let sent = if size_bytes <= READ_BYTES as u64 {
             // Thousands of these may wait for a connection, and should not hold files open meanwhile.
-            let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
+            let bytes = read_whole((self.root, path)).await?;
             s3.send_body(request, bytes.len() as u64, bytes.into()).await
         } else {
-            s3.send_range(request, path, 0..size_bytes, Some(stamp)).await
+            s3.send_range(request, (self.root, path), 0..size_bytes, Some(stamp)).await
         };
         match sent {
             Err(error) if error.has_code("BadDigest") => {
@@ -120,7 +126,7 @@ impl S3 {
     ) -> Result<Upload<'a>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let (begun, losses) = Default::default();
-        Ok(Upload { s3: self, bucket, key, path, headers, begun, losses })
+        Ok(Upload { s3: self, bucket, key, path, root: None, headers, begun, losses })
     }
 
     /// Has the gateway save a file's newest version again, for a whole term from now, if that still

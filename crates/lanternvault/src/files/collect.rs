@@ -171,9 +171,12 @@ impl Collect {
         let mut missing = drawer.missing(kept, |key| listed.contains(key), s3).await;
         let is_current = !s3.saw_read_only() && !s3.saw_incomplete();
         if self.accept_deletions && is_current && !missing.is_empty() {
-            drawer.confirm_tenant(s3, &self.place, files).await?;
+            let tenant = drawer.confirm_tenant(s3, &self.place, files).await?;
             // A file that the lab still has is not one that its sync deleted.
-            for file in missing.extract_if(.., |file| !copies.contains_key(&file.key)) {
+            let is_deleted = |file: &mut Place| {
+                !copies.contains_key(&file.key) && kept.files[&file.key].is_of(tenant.as_ref())
+            };
+            for file in missing.extract_if(.., is_deleted) {
                 drawer.note_deletion(&kept.files[&file.key])?;
                 note(format_args!("recorded the deletion of {file}"));
             }

@@ -1,7 +1,9 @@
 //! A download that is not whole yet. It lies hidden beside its goal, where a second attempt finds it.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::ffi::OsStr;
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -10,7 +12,7 @@ use bytes::Bytes;
 use client::s3::Stamp;
 use futures::{Stream, TryStreamExt};
 use protocol::Receipt;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags, openat, renameat, unlinkat};
 use tokio::io::AsyncWriteExt;
 
 use super::attributes::Attributes;
@@ -26,6 +28,8 @@ const SUFFIX: &str = ".part";
 pub(super) struct Draft<'a> {
     goal: &'a Path,
     path: PathBuf,
+    /// Every change goes through this, since someone may put a link into the path meanwhile.
+    folder: OwnedFd,
     file: tokio::fs::File,
     attributes: Attributes,
     pub(super) size_bytes: u64,
@@ -48,7 +52,8 @@ pub(super) fn is_own_draft_name(name: &str) -> bool {
 
 impl<'a> Draft<'a> {
     /// Each version of a file has a draft of its own. The receipt must have been verified.
-    pub(super) fn open(goal: &'a Path, receipt: &Receipt) -> Result<Self> {
+    pub(super) fn open(place: &Goal<'a>, receipt: &Receipt) -> Result<Self> {
+        let goal = place.path;
         check_replaceable(goal)?;
         ensure!(
             !goal.symlink_metadata().is_ok_and(|it| it.is_dir()),
@@ -59,17 +64,18 @@ impl<'a> Draft<'a> {
         let name = blake3::hash(format!("{goal:?} {} {}", label.key, label.version).as_bytes());
         let path = goal.with_file_name(format!("{PREFIX}{:.16}{SUFFIX}", name.to_hex()));
         check_replaceable(&path)?;
-        let opened = path.parent().map_or(Ok(()), fs::create_dir_all);
+        let folder = place.make_folder().with_context(|| cannot_write(goal))?;
         let attributes = Attributes::in_receipt(receipt);
-        let mut options = File::options();
-        options.create(true).append(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+        let flags =
+            OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         // A private file is private from its first byte, and a second attempt can always write to it.
-        options.mode(attributes.permissions().map_or(0o666, |mode| mode | 0o600));
-        let file = opened.and_then(|()| options.open(&path));
+        let mode = attributes.permissions().map_or(0o666, |mode| mode | 0o600);
+        let file = openat(&folder, name_of(&path), flags, mode.into()).map(File::from);
         let file = file.with_context(|| cannot_write(goal))?;
+        ensure!(file.metadata()?.nlink() <= 1, "{} is a hard link: delete it", path.display());
         file.try_lock().ok().context("another `get` is fetching it: wait for that to end")?;
         let (size_bytes, whole_bytes) = (file.metadata()?.len(), receipt.claim.entry.size_bytes());
-        Ok(Self { goal, path, attributes, size_bytes, whole_bytes, file: file.into() })
+        Ok(Self { goal, path, folder, attributes, size_bytes, whole_bytes, file: file.into() })
     }
 
     /// Whether its folder takes names that differ only in case for the same, as on exFAT.
@@ -77,6 +83,11 @@ impl<'a> Draft<'a> {
         self.path
             .with_file_name(self.path.file_name().unwrap_or_default().to_ascii_uppercase())
             .exists()
+    }
+
+    fn discard(&self) -> Result<()> {
+        unlinkat(&self.folder, name_of(&self.path), AtFlags::empty())
+            .with_context(|| cannot_write(self.goal))
     }
 
     pub(super) async fn extend(
@@ -87,7 +98,7 @@ impl<'a> Draft<'a> {
         let mut bytes = pin!(bytes);
         while let Some(chunk) = bytes.try_next().await? {
             if self.size_bytes + chunk.len() as u64 > self.whole_bytes {
-                fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+                self.discard()?;
                 bail!("more arrived than its receipt is for, so it was not kept; try again");
             }
             self.file.write_all(&chunk).await.with_context(|| cannot_write(self.goal))?;
@@ -112,12 +123,12 @@ impl<'a> Draft<'a> {
         );
         synced.with_context(|| cannot_write(self.goal))?;
         if checked.is_err() {
-            fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+            self.discard()?;
         }
         let receipt =
             checked.context("what arrived fails its check and was not kept; try again")?;
         if let Err(error) = goal.check_accepted(&receipt, Some(&self.path)).await {
-            fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+            self.discard()?;
             return Err(error);
         }
         let file = self.file.try_clone().await?.into_std().await;
@@ -133,7 +144,8 @@ impl<'a> Draft<'a> {
             "{} was written to meanwhile, so it was left as it is",
             self.goal.display()
         );
-        fs::rename(&self.path, self.goal).with_context(|| cannot_write(self.goal))?;
+        renameat(&self.folder, name_of(&self.path), &self.folder, name_of(self.goal))
+            .with_context(|| cannot_write(self.goal))?;
         // The mode comes last, since a read-only draft could not be taken up again.
         if let Err(error) = timed.and(self.attributes.restore_mode(&file)) {
             let goal = self.goal.display();
@@ -146,9 +158,13 @@ impl<'a> Draft<'a> {
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
         if self.size_bytes == 0 {
-            _ = fs::remove_file(&self.path);
+            _ = self.discard();
         }
     }
+}
+
+fn name_of(path: &Path) -> &OsStr {
+    path.file_name().unwrap_or_default()
 }
 
 fn cannot_write(path: &Path) -> String {

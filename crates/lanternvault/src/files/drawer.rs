@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::{Listed, S3, S3Error};
 use jiff::Timestamp;
-use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, VersionId};
+use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, TenantId, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
@@ -163,35 +163,39 @@ impl OwnDrawer {
     }
 
     /// The same for a command that acts before it sees a receipt, and so needs an answer. Returns
-    /// whether the gateway said whose the key is: one that may only read one bucket is not told.
-    pub(super) fn check_account(&self, answer: Result<Quote, S3Error>) -> Result<bool> {
+    /// whose the gateway says that the key is: one that may only read one bucket is not told.
+    pub(super) fn check_account(&self, answer: Result<Quote, S3Error>) -> Result<Option<TenantId>> {
         let account = match answer {
-            Err(error) if error.is_denied() => return Ok(false),
+            Err(error) if error.is_denied() => return Ok(None),
             answer => answer?,
         };
         check_gateway_serves(&account, self.network)?;
-        let Some(tenant) = account.tenant else { return Ok(false) };
-        self.owner.check(&tenant).map(|()| true)
+        account.tenant.map(|tenant| self.owner.check(&tenant).map(|()| tenant)).transpose()
     }
 
     /// For a command that records deletions, which must not be another tenant's. If the gateway does
-    /// not say whose the key is, a receipt of one of the listed files does.
+    /// not say whose the key is, a receipt of one of the listed files does. Returns the tenant if it
+    /// is known, since `--tenant` fits its namesakes at other gateways too.
     pub(super) async fn confirm_tenant(
         &self,
         s3: &S3,
         place: &Place,
         files: &[Listed],
-    ) -> Result<()> {
+    ) -> Result<Option<TenantId>> {
         let account = despite_proxy_errors(async || s3.account().await).await;
-        if self.check_account(account)? || self.owner.is_named() {
-            return Ok(());
+        if let Some(tenant) = self.check_account(account)? {
+            return Ok(Some(tenant));
         }
         for file in files.iter().map(|file| place.with_key(file.key.clone())) {
             if let Ok(shown) = fetch_checked(s3, &file, &self.checker).await {
-                return self.check_tenant(&shown);
+                return self.check_tenant(&shown).map(|()| Some(tenant_of(&shown)));
             }
         }
-        bail!("the gateway does not say whose this access key is, so pass --tenant with yours")
+        ensure!(
+            self.owner.is_named(),
+            "the gateway does not say whose this access key is, so pass --tenant with yours"
+        );
+        Ok(None)
     }
 
     /// Fails if a verified receipt from the gateway is another tenant's.
@@ -201,8 +205,13 @@ impl OwnDrawer {
 
     /// What the tenant's receipts say of this file, or of each file in this folder.
     pub(super) fn own(&self, place: &Place) -> Kept {
+        self.own_of(place, None)
+    }
+
+    /// The same for only the tenant that [`Self::confirm_tenant`] gave.
+    pub(super) fn own_of(&self, place: &Place, only: Option<&TenantId>) -> Kept {
         let mut scan = self.scan(place);
-        let files = scan.take(|tenant| self.owner.includes(tenant));
+        let files = scan.take(|it| self.owner.includes(it) && only.is_none_or(|only| only == it));
         for other in scan.tenants.keys().filter(|_| !self.owner.is_named()) {
             note(format_args!("leaving out the receipts for {place} of {}", describe(other)));
         }

@@ -16,13 +16,14 @@ use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
 use super::drawer::MISSING;
-use super::goal::Goal;
+use super::goal::{Goal, Route};
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
 use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file_with_key, read_checked};
 use super::restore::Latest;
+use super::retry::despite_one_bad_gateway;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
@@ -84,7 +85,8 @@ impl Get {
         if self.accept_changes {
             kept.damaged.drain(..).for_each(|it| note(format_args!("warning: {}", it.message)));
         }
-        let mut all = from.everything(&s3).await.with_context(|| from.to_string())?;
+        let all = despite_one_bad_gateway(async || from.everything(&s3).await).await;
+        let mut all = all.with_context(|| from.to_string())?;
         if self.only_file {
             kept.files.retain(|key, _| *key == from.key);
             all.retain(|file| file.key == from.key);
@@ -128,7 +130,8 @@ impl Get {
                 None => self.path_for_one(&file)?,
             };
             let fetched = async {
-                let shown = file.receipt(&s3).await?;
+                let ask = async || s3.receipt(&file.bucket, &file.key).await;
+                let shown = file.own(despite_one_bad_gateway(ask).await?)?;
                 // The receipt bounds what is written, so it is checked first.
                 let checker = drawer.checker.clone();
                 let verified = daemon::blocking(move || checker.verify(&shown).map(|()| shown));
@@ -144,11 +147,13 @@ impl Get {
                     "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
                 );
                 own.inspect(|own| transfer.progress.aside(|| own.warn_if_back(&shown)));
-                spellings.check_told_apart(&file.key, &path, &shown)?;
+                let goal = self.goal(&path, own, Route::Gateway(&s3), &transfer);
+                spellings.check_told_apart(&file.key, &goal, &shown)?;
                 let encrypted = self.key.cipher(&shown, 0)?.map(|_| shown.claim.clone());
                 let rest = async |start| {
                     let Some(claim) = &encrypted else {
-                        let bytes = s3.get_from(&file.bucket, &file.key, start).await?;
+                        let ask = async || s3.get_from(&file.bucket, &file.key, start).await;
+                        let bytes = despite_one_bad_gateway(ask).await?;
                         return Ok(bytes.err_into().left_stream());
                     };
                     // The nodes need no key, so the gateway is not shown it again.
@@ -158,7 +163,6 @@ impl Get {
                         .err_into()
                         .right_stream())
                 };
-                let goal = self.goal(&path, own, &transfer);
                 let (done, shown) = fetch(shown, rest, &goal, &transfer, share).await?;
                 let kept = match self.may_keep(&shown, own, &path, &transfer).await {
                     true => Some(accept(&drawer, &shown, own).await?),
@@ -209,8 +213,8 @@ impl Get {
             let fetched = async {
                 check_not_a_folder(name, &names)?;
                 let path = within(&self.path, name)?;
-                spellings.check_told_apart(name, &path, receipt)?;
-                let goal = self.goal(&path, Some(own), &transfer);
+                let goal = self.goal(&path, Some(own), Route::Nodes(&reader), &transfer);
+                spellings.check_told_apart(name, &goal, receipt)?;
                 let (done, _) = fetch(receipt.clone(), rest, &goal, &transfer, share).await?;
                 transfer.show(done, &path, receipt, Some(&own.path))
             };
@@ -236,7 +240,7 @@ impl Get {
         let fetched = async {
             let share = transfer.progress.share(end);
             let own = drawer.own_like(&receipt);
-            let goal = self.goal(&path, own.as_ref(), &transfer);
+            let goal = self.goal(&path, own.as_ref(), Route::Nodes(&reader), &transfer);
             let (done, receipt) = fetch(receipt.clone(), rest, &goal, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
@@ -269,17 +273,19 @@ impl Get {
         &'a self,
         path: &'a Path,
         own: Option<&'a Own>,
+        route: Route<'a>,
         transfer: &'a Transfer,
     ) -> Goal<'a> {
-        let (is_named, accepts_changes) = (path == self.path, self.accept_changes);
+        let (destination, accepts_changes) = (&*self.path, self.accept_changes);
         Goal {
             path,
-            is_named,
+            destination,
             accepts_changes,
             own,
             key: &self.key,
             checker: &transfer.checker,
             trust: &self.options.trust,
+            route,
             upkeep: &self.upkeep,
         }
     }
@@ -320,10 +326,10 @@ impl<'a> Spellings<'a> {
     }
 
     /// On a disk that ignores case, only the first of a group is fetched.
-    fn check_told_apart(&self, name: &str, path: &Path, receipt: &Receipt) -> Result<()> {
+    fn check_told_apart(&self, name: &str, goal: &Goal<'_>, receipt: &Receipt) -> Result<()> {
         let first = self.0.get(&name.to_uppercase()).unwrap_or(&name);
         ensure!(
-            *first == name || !Draft::open(path, receipt)?.ignores_case(),
+            *first == name || !Draft::open(goal, receipt)?.ignores_case(),
             "this disk ignores case, and would take it for `{first}`: fetch it by itself, to \
              another name"
         );
@@ -372,7 +378,7 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
         );
         transfer.progress.aside(|| note(warning));
     }
-    let mut draft = Draft::open(path, &receipt)?;
+    let mut draft = Draft::open(goal, &receipt)?;
     if draft.size_bytes > 0 {
         share.skip(draft.size_bytes);
     }

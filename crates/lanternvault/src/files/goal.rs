@@ -1,34 +1,76 @@
 //! Where `get` puts a file, and whether it may replace what is there.
 
+use std::io;
+use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::pin::pin;
 
 use anyhow::{Result, bail, ensure};
-use client::Checker;
+use client::s3::{S3, make_beneath};
+use client::{Checker, DataCheck, Reader};
+use futures::TryStreamExt;
 use protocol::Receipt;
 use tokio::sync::OnceCell;
 
-use super::contents::{Likeness, likeness};
+use super::contents::{Likeness, likeness, read_and_check};
 use super::kept::Own;
 use super::lab_key::LabKey;
 use super::receipt::check_file_with_key;
+use super::retry::despite_one_bad_gateway;
 use super::upkeep::Upkeep;
 use crate::options::Trust;
 
+/// Where a `get` reads from.
+#[derive(Clone, Copy)]
+pub(super) enum Route<'a> {
+    Gateway(&'a S3),
+    Nodes(&'a Reader),
+}
+
+impl Route<'_> {
+    async fn check_readable(self, receipt: &Receipt) -> Result<()> {
+        match self {
+            Self::Nodes(reader) => {
+                reader.allow_search(receipt);
+                read_and_check(reader, None, receipt, |_| ()).await
+            }
+            Self::Gateway(s3) => {
+                let bytes = despite_one_bad_gateway(async || s3.get_version(receipt).await).await?;
+                let (mut bytes, mut check) = (pin!(bytes), DataCheck::new(receipt)?);
+                while let Some(chunk) = bytes.try_next().await? {
+                    check.update(&chunk)?;
+                }
+                Ok(check.finish()?)
+            }
+        }
+    }
+}
+
 pub(super) struct Goal<'a> {
     pub(super) path: &'a Path,
-    /// Whether the user gave this very path, and not a folder around it.
-    pub(super) is_named: bool,
+    /// What the user gave: that very path, or a folder around it.
+    pub(super) destination: &'a Path,
     pub(super) accepts_changes: bool,
     /// What the lab's receipts say of the file that is being fetched.
     pub(super) own: Option<&'a Own>,
     pub(super) key: &'a LabKey,
     pub(super) checker: &'a Checker,
+    pub(super) route: Route<'a>,
     pub(super) trust: &'a Trust,
     /// The verifiers are asked only once a file is to be replaced.
     pub(super) upkeep: &'a OnceCell<Option<Upkeep>>,
 }
 
 impl Goal<'_> {
+    /// Opens the folder that the file goes in, through no link but those that the user named.
+    pub(super) fn make_folder(&self) -> io::Result<OwnedFd> {
+        let folder = self.path.parent().unwrap_or(self.path);
+        match folder.strip_prefix(self.destination) {
+            Ok(names) => make_beneath(self.destination, names),
+            Err(_) => make_beneath(folder, Path::new("")),
+        }
+    }
+
     /// Whether the file that is there has exactly the bytes of this receipt.
     pub(super) async fn holds(&self, receipt: &Receipt) -> bool {
         self.has_bytes_of(self.path, receipt).await
@@ -43,7 +85,7 @@ impl Goal<'_> {
     /// Fails if a file that the user did not name is there, and no receipt could bring it back.
     pub(super) async fn check_nothing_is_lost(&self) -> Result<()> {
         let is_file = self.path.symlink_metadata().is_ok_and(|it| it.is_file());
-        if !is_file || self.is_named || self.accepts_changes {
+        if !is_file || self.path == self.destination || self.accepts_changes {
             return Ok(());
         }
         let mut bytes = "bytes that none of your receipts for this file is for";
@@ -65,8 +107,12 @@ impl Goal<'_> {
     /// A receipt stays valid after its term is over or its replicas are lost.
     async fn is_kept(&self, receipt: &Receipt) -> bool {
         let connect = async || Upkeep::if_named(self.trust).await.ok().flatten();
-        let Some(upkeep) = self.upkeep.get_or_init(connect).await else { return false };
-        upkeep.keeps(receipt).await.unwrap_or(false)
+        if let Some(upkeep) = self.upkeep.get_or_init(connect).await
+            && let Ok(is_kept) = upkeep.keeps(receipt).await
+        {
+            return is_kept;
+        }
+        Box::pin(self.route.check_readable(receipt)).await.is_ok()
     }
 
     /// Fails if a version that the lab has not accepted would replace a file. Where only the bytes

@@ -67,6 +67,11 @@ impl Own {
         std::iter::once(self.receipt.clone()).chain(others)
     }
 
+    /// Whether it is this tenant's, if one is known.
+    pub(super) fn is_of(&self, tenant: Option<&TenantId>) -> bool {
+        tenant.is_none_or(|tenant| *tenant == tenant_of(&self.receipt))
+    }
+
     /// The id of an `rm` that may or may not have deleted it.
     pub(super) fn pending_deletion(&self) -> Option<DeletionId> {
         fs::read_to_string(self.path.with_extension(DELETING)).ok()?.parse().ok()

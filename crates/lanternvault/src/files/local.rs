@@ -118,6 +118,14 @@ impl Selection {
         Ok(walked)
     }
 
+    /// The folder that no link may lead out of. One can appear long after the walk has passed.
+    pub(super) fn bounds(&self) -> Result<Option<PathBuf>> {
+        let is_bounded = !self.is_standard_input()
+            && self.path.is_dir()
+            && self.outside_links != Some(OutsideLinks::Follow);
+        Ok(is_bounded.then(|| self.path.canonicalize()).transpose()?)
+    }
+
     pub(super) fn is_standard_input(&self) -> bool {
         self.path == Path::new("-")
     }

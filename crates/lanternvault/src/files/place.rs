@@ -135,7 +135,8 @@ impl Place {
         Ok((self.own(receipt)?, is_being_written))
     }
 
-    fn own(&self, receipt: Receipt) -> Result<Receipt> {
+    /// Fails unless a receipt is for this name.
+    pub(super) fn own(&self, receipt: Receipt) -> Result<Receipt> {
         ensure!(
             Self::of(&receipt) == *self,
             "the gateway gave another file's receipt: do not trust it"

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -78,6 +79,7 @@ struct Putting {
     s3: S3,
     transfer: Transfer,
     drawer: OwnDrawer,
+    bounds: Option<PathBuf>,
     /// As they were when the command began.
     own: BTreeMap<String, Own>,
     /// With no verifiers to ask, nothing is skipped and no term is checked.
@@ -115,6 +117,7 @@ impl Put {
         // If the verifiers are down too, that is the cause to name.
         reached?;
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
+        let bounds = self.selection.bounds()?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let own = drawer.own(place).despite_damage();
@@ -130,6 +133,7 @@ impl Put {
             own,
             s3,
             drawer,
+            bounds,
             transfer,
             upkeep,
             wait_sealed: self.wait_sealed,
@@ -217,13 +221,14 @@ impl Putting {
         };
         let first_headers = Attributes::on_disk(path)?.headers();
         let first = s3.upload(&place.bucket, &place.key, path, &first_headers)?;
+        let first = first.within(self.bounds.as_deref());
         let put = async || {
             // Each attempt reads the file afresh, and its bytes must not go with an earlier time.
             // But an upload in parts goes on with those that it has sent, and with its first time.
             let now = Attributes::on_disk(path).ok().filter(|_| !S3::sends_in_parts(*size_bytes));
             let headers = now.map(Attributes::headers).filter(|it| *it != first_headers);
             let afresh = headers.as_ref().map(|it| s3.upload(&place.bucket, &place.key, path, it));
-            let afresh = afresh.transpose()?;
+            let afresh = afresh.transpose()?.map(|it| it.within(self.bounds.as_deref()));
             let mut put = pin!(afresh.as_ref().unwrap_or(&first).send(report));
             if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
                 return outcome;

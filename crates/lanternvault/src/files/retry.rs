@@ -22,6 +22,9 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 /// The same for a gateway that is only busy, or is restarting. Nodes that have run out of pads get
 /// them back as they seal, which can take a quarter of a window.
 const LONG_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The same for a read, whatever else gets through.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+const READ_PAUSE: Duration = Duration::from_millis(500);
 
 /// How many attempts of this whole command have succeeded.
 static SUCCESSES: AtomicU64 = AtomicU64::new(0);
@@ -72,6 +75,25 @@ pub(super) async fn first_answer<T>(
                 note(format_args!("waiting {RESTART_TIMEOUT:?}, in case of a restart: {error}"));
             }
             Some(_) => sleep(Duration::from_secs(PAUSES_S[0])).await,
+        }
+    }
+}
+
+/// For a read, which a load balancer may give to a sound gateway next time. A lost file is refused
+/// for good, so the wait is short.
+pub(super) async fn despite_one_bad_gateway<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    let mut first_refused = None;
+    loop {
+        match attempt().await {
+            Err(error)
+                if (error.is_refusal() || error.is_from_a_proxy())
+                    && first_refused.get_or_insert_with(Instant::now).elapsed() < READ_TIMEOUT =>
+            {
+                sleep(READ_PAUSE.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+            outcome => return outcome,
         }
     }
 }

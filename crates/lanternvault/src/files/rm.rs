@@ -55,7 +55,7 @@ impl Remove {
             all => Ok(all),
         });
         let files = all.await.with_context(|| place.to_string())?;
-        let own = drawer.as_ref().map(|it| it.own(place).despite_damage()).unwrap_or_default();
+        let mut own = drawer.as_ref().map(|it| it.own(place).despite_damage()).unwrap_or_default();
         if let Some(drawer) = &drawer {
             settle_earlier_attempts(&s3, drawer, &own, &files).await?;
         }
@@ -72,7 +72,10 @@ impl Remove {
             }
         }
         if let Some(drawer) = &drawer {
-            drawer.confirm_tenant(&s3, place, &files).await?;
+            let tenant = drawer.confirm_tenant(&s3, place, &files).await?;
+            if !own.values().all(|own| own.is_of(tenant.as_ref())) {
+                own = drawer.own_of(place, tenant.as_ref()).files;
+            }
         }
         let tombstones = RefCell::new(BTreeMap::new());
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));

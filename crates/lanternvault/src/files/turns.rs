@@ -22,11 +22,11 @@ impl Turns {
     }
 }
 
-/// As many of `wanted` transfers as the limit on open files allows. Each has a connection and a
-/// file, and may open another for a check.
+/// As many of `wanted` transfers as the limit on open files allows. Each has a connection, a
+/// file and its folder, and may open another for a check.
 pub(super) fn within_open_files(wanted: usize) -> usize {
     let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
-    (open_files / 4).clamp(1, wanted as u64) as usize
+    (open_files / 5).clamp(1, wanted as u64) as usize
 }
 
 #[cfg(test)]

@@ -200,9 +200,10 @@ impl Auditor {
         let (listing, reached) = listing.unzip();
         let listing = listing.unwrap_or_default();
         let accepts_deletions = accepts_deletions && is_current;
-        if accepts_deletions {
-            self.drawer.confirm_tenant(&self.s3, place, &listing).await?;
-        }
+        let tenant = match accepts_deletions {
+            true => self.drawer.confirm_tenant(&self.s3, place, &listing).await?,
+            false => None,
+        };
         let listed = |key| (key, Witnesses { listed: true, ..Witnesses::default() });
         let mut files: BTreeMap<_, _> = listing.into_iter().map(|it| listed(it.key)).collect();
         for (key, own) in own {
@@ -213,7 +214,7 @@ impl Auditor {
                 listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
             } else if self.drawer.is_own_deletion(&own, &self.s3).await {
                 continue;
-            } else if accepts_deletions && was_sought {
+            } else if accepts_deletions && was_sought && own.is_of(tenant.as_ref()) {
                 match self.drawer.note_deletion(&own) {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
                     Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
