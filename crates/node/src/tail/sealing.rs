@@ -62,6 +62,9 @@ impl TailKeeper {
             if let Ok(Err(_)) = timeout(pause, tail.wait_for(|now| now.stage != stage)).await {
                 return;
             }
+            if stage == Stage::Committed && matches!(tail.borrow().stage, Stage::Complete(_)) {
+                tracing::warn!(%replica, segment, "a seal failed its check, and is committed again");
+            }
         }
     }
 
@@ -121,7 +124,7 @@ impl TailKeeper {
         let replica = Replica::from(tail);
         let key = replica.key(&self.key(), index, &data);
         let mut bytes = self.seal(tail, data, key).await?;
-        let layout = self.store.layout();
+        let (layout, ended) = (self.store.layout(), Instant::now());
         let check = move || {
             let (sealed, stored) = layout.store(&bytes).map_err(|_| StoreError::Rotten)?;
             // A place in the store is written once, so a seal that went wrong must not get there.
@@ -132,6 +135,10 @@ impl TailKeeper {
         };
         let sealed = Arc::new(self.queue.check(check).await?);
         self.store_patiently(replica, &sealed).await?;
+        if ended.elapsed() > self.profile().slot() {
+            let took_ms = ended.elapsed().as_millis() as u64;
+            tracing::info!(replica = %id, segment = index, took_ms, "a seal was slow to check and sync");
+        }
         Ok(sealed.segment.sealed)
     }
 
@@ -263,10 +270,7 @@ impl TailKeeper {
 /// That clock counts settled slots. The verifiers may have run all the open ones already, and a ledger
 /// that catches up settles those at once.
 fn time_to_wait(profile: &Profile, left: Duration) -> Duration {
-    let after_open_slots = left.saturating_sub(profile.slot() * profile.slots_ahead());
-    // The ledger leaves these after the open slots, even where that is after the seal is due.
-    let assured = left.min(profile.slot() * profile.sealing_slots());
-    after_open_slots.max(assured).saturating_sub(profile.window() / RESERVE_PARTS)
+    left.saturating_sub(profile.slot() * profile.slots_ahead() + profile.window() / RESERVE_PARTS)
 }
 
 #[cfg(test)]
@@ -279,6 +283,22 @@ mod tests {
             let needed = profile.slot() * profile.slots_ahead() + profile.window() / RESERVE_PARTS;
             for left in (0..=profile.window_slots).map(|slots| profile.slot() * slots) {
                 assert_eq!(time_to_wait(&profile, left), left.saturating_sub(needed), "{left:?}");
+            }
+        }
+    }
+
+    /// A quarter of a window after the open slots is all that the ledger leaves for the seal itself.
+    #[test]
+    fn a_segment_spends_none_of_its_time_to_commit_on_waiting_however_short_the_windows() {
+        for (slot_ms, deadline_ms, window_slots) in
+            [(200, 1000, 10), (250, 1000, 8), (500, 1000, 10), (500, 2000, 12)]
+        {
+            let profile = Profile { slot_ms, deadline_ms, window_slots, ..Profile::rig() };
+            for left in (0..=window_slots).map(|slots| profile.slot() * slots) {
+                let after_a_stall = left.saturating_sub(profile.slot() * profile.slots_ahead());
+                let spare = after_a_stall.saturating_sub(profile.sealing_time());
+                let wait = time_to_wait(&profile, left);
+                assert!(wait <= spare, "{wait:?} of {left:?}, in slots of {slot_ms} ms");
             }
         }
     }
