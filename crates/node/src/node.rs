@@ -26,7 +26,7 @@ use crate::store::mount::Mounts;
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{Wounds, refusal_timeout};
+use crate::upkeep::{Searches, Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -54,6 +54,7 @@ pub struct Node {
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
+    pub(crate) quarantine_searches: tokio::sync::Mutex<Searches>,
     /// What the configuration offers.
     pub(crate) full_offer: NodeOffer,
     /// The store's room when the disks were last checked.
@@ -123,6 +124,7 @@ impl Node {
                 .map_err(Error::Threads)?,
             reads: Reads::new(cores),
             wounds: Mutex::default(),
+            quarantine_searches: <_>::default(),
             standby: watch::Sender::default(),
             witness: network.witness_in(&config.data_dir),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),

@@ -29,6 +29,10 @@ const PADS_FOLDER: &str = "pads-1";
 const SPARE_PADS_FOLDER: &str = "spare-pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
 const CERTIFICATES_FOLDER: &str = "certificates-1";
+/// Every pad in use keeps its spare copy while the disk has this many free segments for each pad.
+const FREE_PER_SPARE: u64 = 2;
+/// It takes more to make them, or the copies themselves would use that room up, and be deleted again.
+const FREE_PER_NEW_SPARE: u64 = 4;
 
 /// A node's pads, and the batches that are masked with them.
 pub(crate) struct MaskedStore {
@@ -124,16 +128,26 @@ impl MaskedStore {
     /// Makes a spare copy of a pad that has begun to mask batches.
     pub(crate) fn keep_spare_pad(&self, key: PadKey) -> io::Result<()> {
         self.trim_spare_pads();
-        self.pads.keep_spare(key, self.room_for_spares())
+        self.pads.keep_spare(key, self.room_for_spares(FREE_PER_NEW_SPARE))
     }
 
-    pub(crate) fn trim_spare_pads(&self) {
-        self.pads.trim_spares(|| self.batches.pads_in_use(), self.room_for_spares());
+    /// Deletes the spare copies that are in the way or of no use, and makes those that are missing.
+    pub(crate) fn tend_spare_pads(&self) {
+        self.trim_spare_pads();
+        let most = self.room_for_spares(FREE_PER_NEW_SPARE);
+        self.batches.pads_in_use().into_iter().for_each(|key| _ = self.pads.keep_spare(key, most));
     }
 
-    /// Spare copies only borrow the room that is set aside for batches.
-    fn room_for_spares(&self) -> usize {
-        self.pads.keys().len().saturating_sub(self.batch_segments() as usize)
+    fn trim_spare_pads(&self) {
+        self.pads.trim_spares(|| self.batches.pads_in_use(), self.room_for_spares(FREE_PER_SPARE));
+    }
+
+    /// Spare copies only borrow room: that which is set aside for batches, or the disk's own if it
+    /// has so many free segments for each pad.
+    fn room_for_spares(&self, free_per_pad: u64) -> usize {
+        let pads = self.pads.keys().len();
+        let has_room = self.store.first_space().free_segments >= free_per_pad * pads as u64;
+        if has_room { pads } else { pads.saturating_sub(self.batch_segments() as usize) }
     }
 
     fn batch_segments(&self) -> u64 {

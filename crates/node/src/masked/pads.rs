@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 
 use daemon::lock;
 use proof::{CHUNK_BYTES, DataRoot, DataTree, PAGE_BYTES, PageTree, RangeDigest, RangeProof};
@@ -53,6 +53,13 @@ struct Pad {
     pages: Arc<OnceLock<PageTree>>,
 }
 
+impl Pad {
+    fn read_whole(&self, key: PadKey, path: &Path) -> Result<Vec<u8>, StoreError> {
+        let bytes = file::read_at(path, self.offset, key.seal.segment_bytes())?;
+        (DataRoot::of(&bytes) == self.root).then_some(bytes).ok_or(StoreError::Rotten)
+    }
+}
+
 /// A node's pads. Methods that touch the disk block.
 pub(crate) struct PadStore {
     folder: PathBuf,
@@ -62,6 +69,8 @@ pub(crate) struct PadStore {
     spares_folder: PathBuf,
     /// The pads that have a spare copy, oldest first.
     spares: Mutex<Vec<PadKey>>,
+    /// Shared by those who write a spare copy, so that none is taken for torn while it is half done.
+    copying: RwLock<()>,
     /// The most recently used first.
     trees: Mutex<VecDeque<(PadKey, Arc<DataTree>)>>,
 }
@@ -80,6 +89,7 @@ impl PadStore {
             pads: Mutex::default(),
             spares_folder,
             spares: Mutex::default(),
+            copying: RwLock::default(),
             trees: Mutex::default(),
         }
     }
@@ -157,15 +167,38 @@ impl PadStore {
 
     /// Makes a spare copy of a pad, unless there are `most` already.
     pub(super) fn keep_spare(&self, key: PadKey, most: usize) -> io::Result<()> {
-        let mut spares = lock(&self.spares);
+        let (_copying, mut spares) = (self.copying.read(), lock(&self.spares));
         if spares.contains(&key) || spares.len() >= most {
             return Ok(());
         }
         spares.push(key);
         drop(spares);
-        file::ensure_folder(&self.spares_folder)?;
         // `fs::copy` may share the blocks, and so their rot.
-        std::fs::write(self.spare_path(key), std::fs::read(self.path(key))?)
+        let copy = |()| std::fs::write(self.spare_path(key), std::fs::read(self.path(key))?);
+        file::ensure_folder(&self.spares_folder)
+            .and_then(copy)
+            .inspect_err(|_| self.drop_spare(key))
+    }
+
+    /// Deletes a spare copy that is damaged. Beside a pad that is damaged too, its sound pages count.
+    pub(crate) fn scrub_spare(&self, key: PadKey) {
+        let has_spare = lock(&self.spares).contains(&key);
+        let pad = lock(&self.pads).get(&key).cloned().filter(|_| has_spare);
+        let Some(pad) = pad else { return };
+        let is_damaged = || pad.read_whole(key, &self.spare_path(key)).is_err();
+        if is_damaged()
+            && self.read_whole(key).is_ok()
+            && let Ok(_alone) = self.copying.try_write()
+            && is_damaged()
+        {
+            self.drop_spare(key);
+        }
+    }
+
+    fn drop_spare(&self, key: PadKey) {
+        let mut spares = lock(&self.spares);
+        spares.retain(|&it| it != key);
+        file::remove(&self.spare_path(key));
     }
 
     /// Deletes the spare copies of pads that are not `in_use`, and the newest beyond `most`.
@@ -216,10 +249,7 @@ impl PadStore {
 
     /// A whole pad, checked against its root.
     pub(crate) fn read_whole(&self, key: PadKey) -> Result<Vec<u8>, StoreError> {
-        self.noting_damage(key, |pad| {
-            let bytes = file::read_at(&self.path(key), pad.offset, key.seal.segment_bytes())?;
-            (DataRoot::of(&bytes) == pad.root).then_some(bytes).ok_or(StoreError::Rotten)
-        })
+        self.noting_damage(key, |pad| pad.read_whole(key, &self.path(key)))
     }
 
     /// Marks the pads whose files have vanished as damaged.

@@ -169,6 +169,10 @@ impl Disk {
         Entry::Illegible
     }
 
+    pub(super) fn quarantined_slots(&self) -> Vec<u32> {
+        lock(&self.quarantined).iter().map(|&(slot, _)| slot).collect()
+    }
+
     /// Frees the quarantined slots that hold these segments, which are now durable elsewhere.
     pub(super) fn free_quarantined_copies(&self, stored: &[Filling]) {
         let mut quarantined = lock(&self.quarantined);

@@ -241,6 +241,20 @@ impl Store {
         })
     }
 
+    /// The slots that hold data and have no legible record.
+    pub(crate) fn quarantined(&self) -> Vec<Spot> {
+        let on_disk = |(disk, it): (u16, Arc<Disk>)| {
+            it.quarantined_slots().into_iter().map(move |slot| Spot { disk, slot })
+        };
+        self.attached().into_iter().flat_map(on_disk).collect()
+    }
+
+    /// The sealed bytes in one of them, unchecked.
+    pub(crate) fn read_quarantined(&self, spot: Spot) -> Result<Vec<u8>, StoreError> {
+        let disk = self.state().disk(spot.disk).ok_or(StoreError::NotHeld)?;
+        self.layout.sealed(&disk.read(spot.slot)?).map_err(|_| StoreError::Rotten)
+    }
+
     /// Tries each copy until one is sound, and has that one read first from then on.
     fn in_any_copy<T>(
         &self,

@@ -63,6 +63,8 @@ impl TailKeeper {
     /// Fetches the certificate of each batch of a segment, once it is known to be saved.
     pub(super) async fn keep_certificates(&self, replica: ReplicaId, segment: u32) -> Infallible {
         let mut kept = HashSet::new();
+        let held = self.masked.batches.in_segment(replica, segment);
+        let older: HashSet<_> = held.into_iter().map(|it| it.key).collect();
         while self.store.segment(replica, segment).is_none() {
             let held = self.masked.batches.in_segment(replica, segment).into_iter();
             let saved = held.filter(|it| it.is_saved).map(|it| it.key);
@@ -70,7 +72,12 @@ impl TailKeeper {
             let is_shared = |key: &BatchKey| key.placed.batch.pages < self.store.layout().pages();
             let new: Vec<_> = saved.filter(|key| is_shared(key) && !kept.contains(key)).collect();
             // The ledger also keeps batches that got no certificate, and those must not hold up the rest.
-            let fetch = |key| timeout(self.profile().deadline(), self.fetch_certificate(key));
+            let fetch = |key| {
+                timeout(
+                    self.profile().deadline(),
+                    self.fetch_certificate(key, older.contains(&key)),
+                )
+            };
             let fetches = stream::iter(new).map(fetch);
             let fetched: Vec<_> = fetches.buffer_unordered(CONCURRENT_FETCHES).collect().await;
             kept.extend(fetched.into_iter().flatten().flatten());
@@ -79,10 +86,12 @@ impl TailKeeper {
         std::future::pending().await
     }
 
-    /// Returns the batch if its certificate is now on the disk.
-    async fn fetch_certificate(&self, key: BatchKey) -> Option<BatchKey> {
-        let masked = self.masked.clone();
-        if blocking(move || masked.batches.certificate(&key)).await.is_some() {
+    /// Returns the batch if its certificate is now on the disk. One that `may_be_old` may have been
+    /// torn or have rotted since it was checked.
+    async fn fetch_certificate(&self, key: BatchKey, may_be_old: bool) -> Option<BatchKey> {
+        let (masked, network) = (self.masked.clone(), self.network.genesis().key);
+        let is_sound = move |it: Certified<Saved>| !may_be_old || it.is_genuine(&network);
+        if blocking(move || masked.batches.certificate(&key).is_some_and(is_sound)).await {
             return Some(key);
         }
         let certificate = self

@@ -40,8 +40,30 @@ impl TailKeeper {
             // A task of its own, since a caller that hangs up must not leave a gap in the chain.
             let kept = tokio::spawn(self.keep(lane.clone(), call, turn));
             kept.await.map_err(|_| NodeError::Busy)??;
+        } else {
+            lane.commit_of(header.index).await?;
+            self.mend(caller, &lane, call).await?;
         }
         lane.commit_of(header.index).await
+    }
+
+    /// Masks a batch that is sent again anew, if its copy has been damaged since it was signed for.
+    async fn mend(&self, caller: PublicKey, lane: &Lane, call: MaskBatch) -> Result<(), NodeError> {
+        let (turn, masked) = (self.masking.turn(caller).await?, self.masked.clone());
+        let (replica, key) = (lane.replica(), key_of(lane, &call.header.statement));
+        let mend = move || {
+            let (_turn, batch) = (turn, key.placed.batch);
+            // One that is no longer held was sealed, or left out of its lane.
+            let is_held = masked.batches.commitment(&key).is_some();
+            if !is_held || masked.batches.unsound(vec![key]).is_empty() {
+                return Ok(());
+            }
+            if Batch::of(batch.first_page, &call.bytes) != Ok(batch) {
+                return Err(NodeError::Invalid);
+            }
+            Ok(masked.mask(replica, key, &call.bytes).map(drop)?)
+        };
+        blocking(mend).await
     }
 
     async fn keep(

@@ -210,9 +210,8 @@ impl TailKeeper {
         };
         async move {
             let sealed = sealing.await;
-            let keep =
-                move || sealed.and_then(check).and_then(|pad| Ok(masked.put_pad(key, &pad)?));
-            if let Err(error) = queue.check(keep).await {
+            let write = move |pad: Vec<u8>| Ok(masked.put_pad(key, &pad)?);
+            if let Err(error) = queue.check_and_write(move || check(sealed?), write).await {
                 tracing::error!(pad = %key.id, %error, "cannot make a pad");
                 sleep(pause).await;
             }
@@ -228,14 +227,19 @@ impl TailKeeper {
 
     /// Challenges never read a free pad, so nothing else would find its damage before it is needed.
     pub(super) async fn scrub_pads(self: Arc<Self>) {
+        // A power cut may have torn any of the spare copies.
+        let masked = self.masked.clone();
+        blocking(move || masked.pads.keys().into_iter().for_each(|it| masked.pads.scrub_spare(it)))
+            .await;
         loop {
             let masked = self.masked.clone();
             blocking(move || {
-                masked.trim_spare_pads();
                 masked.pads.check_presence();
                 if let Some(&key) = masked.pads.keys().choose(&mut rand::rng()) {
                     let _ = masked.pads.read_whole(key);
+                    masked.pads.scrub_spare(key);
                 }
+                masked.tend_spare_pads();
             })
             .await;
             sleep(self.profile().slot() * SCRUB_PAUSE_SLOTS).await;

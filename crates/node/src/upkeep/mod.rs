@@ -5,6 +5,7 @@ mod disks;
 mod heal;
 mod masked_pages;
 mod offer;
+mod quarantine;
 mod reconcile;
 mod redeem;
 mod release;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
+pub(crate) use quarantine::Searches;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 

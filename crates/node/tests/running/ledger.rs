@@ -8,7 +8,9 @@ use daemon::lock;
 use net::Router;
 use protocol::calls::lanes::{Commit, EndOfLane, LaneEnd, LaneError, Open, StrandedAt, TermsOf};
 use protocol::calls::question::*;
-use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches, Tails, TailsOf};
+use protocol::calls::tails::{
+    BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf,
+};
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
 use protocol::threshold::SignatureShare;
 use protocol::*;
@@ -34,6 +36,8 @@ pub(crate) struct Book {
     pub(crate) opened: Vec<Open>,
     /// By segment.
     pub(crate) batches: HashMap<u32, SegmentBatches>,
+    /// What it signs for whoever asks for a batch's certificate.
+    pub(crate) saved: Option<Saved>,
     /// Changes each statement of fates before it is signed.
     pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
@@ -67,7 +71,16 @@ pub(crate) fn router(
         }
         Ok(())
     });
-    let lock_share = share.clone();
+    let (lock_share, saved_share) = (share.clone(), share.clone());
+    let router = router.route::<CertifyBatch>(move |book: Shared, _, _| {
+        let endorse = |statement| {
+            Ok(Endorsed {
+                share: SignatureShare::new(&statement, &network, &saved_share),
+                statement,
+            })
+        };
+        std::future::ready(lock(&book).saved.clone().map(endorse))
+    });
     let router = router.route::<CertifyFates>(move |book: Shared, _, call: CertifyFates| {
         let statement = lock(&book).fates_for(call);
         let share = SignatureShare::new(&statement, &network, &share);

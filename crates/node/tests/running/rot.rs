@@ -239,3 +239,86 @@ async fn a_last_survivor_whose_disk_is_older_than_the_sector_s_end_is_a_source_f
     rig.assign_repair(3);
     until(async || rig.holds(3, 3).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_survivor_finds_the_segments_whose_records_have_rotted_in_both_tables() {
+    let mut rig = Rig::with_data().await;
+    for node in 0..4 {
+        rig.stop_and_wait(node).await;
+    }
+    let files = fs::read_dir(&rig.nodes[0].config.data_dir).unwrap().flatten();
+    let tables =
+        Vec::from_iter(files.filter(|it| it.file_name().to_string_lossy().contains("table")));
+    assert_eq!(tables.len(), 2);
+    for table in tables.iter().map(fs::DirEntry::path) {
+        fs::write(&table, vec![0xa5; size_bytes(&table)]).unwrap();
+    }
+    rig.book().data_roots = Some(roots(3));
+    rig.restart(0).await;
+    until(async || rig.holds(0, 3).await).await;
+    assert!(rig.proves(0).await);
+}
+
+/// A spare pad is never synced, so a power cut can leave either.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_pad_that_is_torn_or_missing_is_made_again() {
+    let mut survivor = Survivor::stopped().await;
+    let pad = survivor.pad_file();
+    let spare = survivor.file("spare-pads-1").join(pad.file_name().unwrap());
+    for harm in [|it: &Path| fs::write(it, [0; 100]), |it: &Path| fs::remove_file(it)] {
+        harm(&spare).unwrap();
+        survivor.rig.restart(0).await;
+        until(async || fs::read(&spare).is_ok_and(|it| it == fs::read(&pad).unwrap())).await;
+        survivor.rig.stop_and_wait(0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotten_pad_costs_no_opening_although_every_pad_masks_a_full_segment() {
+    let rig = Rig::start().await;
+    let mut batches = Vec::new();
+    for segment in 0..PADS {
+        until(async || rig.mask(0, full_batch(segment)).await.map(|it| batches.push(it)).is_ok())
+            .await;
+    }
+    let folder = rig.nodes[0].config.data_dir.join("pads-1");
+    // A file in the folder's place keeps the pads from being sealed again first.
+    fs::rename(&folder, rig.folder.path().join("lost")).unwrap();
+    fs::write(&folder, []).unwrap();
+    for masked in &batches {
+        assert!(rig.proves_masked(masked).await, "the pad's rot cost an opening");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_that_has_rotted_and_is_still_legible_is_fetched_again() {
+    let mut rig = Rig::start().await;
+    rig.book().locks = true;
+    let masked = rig.mask(0, first_batch(0, plaintext(0).slice(..PAGE_BYTES))).await.unwrap();
+    let receipt = rig.receipt_of(&masked).await;
+    rig.call(&rig.owner, 0, receipt.clone()).await.unwrap();
+    rig.stop_and_wait(0).await;
+
+    let files = fs::read_dir(rig.nodes[0].config.data_dir.join("certificates-1")).unwrap();
+    let file = files.flatten().map(|it| it.path()).find(|it| it.extension().is_none()).unwrap();
+    let mut rotten = receipt.certificate.clone();
+    rotten.statement.ends.0 ^= 1;
+    fs::write(file, codec::encode(&rotten)).unwrap();
+    rig.book().saved = Some(receipt.certificate.statement.clone());
+    rig.list(0, &[masked], Stage::Filling);
+    rig.restart(0).await;
+    let list = ListCertified { sector: SECTOR, segment: 0 };
+    until(async || rig.call(&rig.owner, 0, list).await == Ok(vec![receipt.certificate.clone()]))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_is_sent_again_is_signed_for_only_once_its_copy_is_sound() {
+    let rig = Rig::start().await;
+    let send = async || rig.mask(0, full_batch(0)).await.unwrap();
+    send().await;
+    let files = fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
+    let file = files.flatten().map(|it| it.path()).find(|it| size_bytes(it) > 0).unwrap();
+    flip_bit(&file, size_bytes(&file) - 1);
+    assert!(rig.proves_masked(&send().await).await);
+}
