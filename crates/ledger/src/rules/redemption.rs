@@ -5,6 +5,9 @@
 //! *suspended*. It comes back if verifiers decode the whole of the old copy in time, and is
 //! forfeited otherwise.
 //!
+//! Verifiers may still be busy with a node's copies when that time runs out. Its suspensions then go
+//! into *overtime*, which only puts the forfeit off: the end of a term no longer returns them.
+//!
 //! A decode has no deadline that would stop a node from sealing its copy again. That gains it
 //! nothing: no window is paid for or passed afterwards, and it could have given notice for free.
 //!
@@ -140,7 +143,7 @@ impl Ledger {
     }
 
     /// A copy that does not come can be offered again until its suspension ends, since the link that
-    /// got it replaced may still be choked. It no longer gets more time, or a node could keep that up.
+    /// got it replaced may still be choked. In overtime it cannot, or a node could keep that up.
     pub(super) fn settle_redemption(&mut self, inspection: &Inspection, finding: Finding) {
         let &Inspection { node, replica, .. } = inspection;
         match finding {
@@ -149,6 +152,9 @@ impl Ledger {
                 self.return_suspended(node, replica);
             }
             Finding::Forged => self.forfeit_to_successor(node, replica),
+            Finding::Undelivered if self.tables.overtime.contains((node, replica)) => {
+                self.forfeit_to_successor(node, replica);
+            }
             Finding::Undelivered => {
                 self.tables.nodes[node].redeeming.retain(|&other| other != replica);
                 self.tables.suspensions[(node, replica)].was_due = true;
@@ -164,7 +170,12 @@ impl Ledger {
             let Some((_, sector)) = timers.pop_first_if(|(until, _)| until < now) else { return };
             for (node, replica) in self.suspensions_in(sector) {
                 let Suspension { until, was_due, .. } = self.tables.suspensions[(node, replica)];
-                if until < now && !was_due && self.awaits_verifiers(node) {
+                let may_wait = !was_due
+                    || self.has_rules_11() && !self.tables.nodes[node].is_away(self.profile());
+                if until < now && may_wait && self.awaits_verifiers(node) {
+                    if was_due {
+                        self.tables.overtime.insert((node, replica), ());
+                    }
                     self.tables.suspensions[(node, replica)].until = now;
                     self.tables.suspension_timers.insert((now, sector), ());
                 } else if until < now {
@@ -184,13 +195,15 @@ impl Ledger {
 
     /// The end of a term leaves nothing to prove. If the owner has lost data, it gets what is
     /// suspended on replicas that were due. It also gets what is suspended for a seal that was never
-    /// shown. The nodes get the rest back.
+    /// shown, or is in overtime. The nodes get the rest back.
     pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
         let Sector { owner, seats, .. } = self.tables.sectors[sector];
         let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
         for (node, replica) in self.suspensions_in(sector).into_iter().chain(seated) {
             let was_due = self.tables.suspensions.get((node, replica)).is_some_and(|it| it.was_due);
-            if (is_whole || !was_due) && !self.owes_a_seal(replica) {
+            let is_unproved =
+                self.owes_a_seal(replica) || self.tables.overtime.contains((node, replica));
+            if (is_whole || !was_due) && !is_unproved {
                 self.return_suspended(node, replica);
             } else {
                 let forfeit = self.forfeit_suspended(node, replica);
@@ -241,6 +254,7 @@ impl Ledger {
 
     fn take_suspended(&mut self, id: NodeId, replica: ReplicaId) -> Credits {
         self.settle_suspended_pay(id, replica, false);
+        self.tables.overtime.remove((id, replica));
         let Some(Suspension { amount, .. }) = self.tables.suspensions.remove((id, replica)) else {
             return Credits::ZERO;
         };

@@ -255,6 +255,8 @@ tables! {
     20 suspensions: (NodeId, ReplicaId) => Suspension,
     /// The last window of some suspension in a sector. A timer may outlive its reason.
     21 suspension_timers: (Window, SectorId) => (),
+    /// The suspensions that have outlasted their time, because verifiers are busy with the node's copies.
+    81 overtime: (NodeId, ReplicaId) => (),
     22 copysets: CopysetId => Copyset,
     23 rotations: PublicKey => Rotation,
     /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.

@@ -149,6 +149,62 @@ fn a_copy_that_is_not_proved_in_time_forfeits_to_the_node_that_replaced_it() {
     }
 }
 
+/// Node 0 has had all its replicas replaced, and is back with three windows left to redeem them.
+fn back_with_many_copies(term_windows: u32) -> (World, u64) {
+    let mut world = World::new(4, 4);
+    for _ in 0..40 {
+        world.top_up_pads();
+        let sector = world.open_for(term_windows);
+        world.grow(sector, SECTOR_SEGMENTS);
+    }
+    world.windows(1);
+    let copies = world.node(0).replicas.into();
+    world.conduct[0] = Conduct::Dead;
+    world.windows_with_repair(profile().redeem_windows);
+    assert_eq!(world.node(0).suspended, (stake() - fee()).times(copies));
+    world.conduct[0] = Conduct::Honest;
+    (world, copies)
+}
+
+/// For a window, node 0 has copies with the verifiers, who get through only one.
+fn redeem_slowly(world: &mut World, finding: Finding) {
+    if let offered @ [_, ..] = &world.redeemable(0)[..] {
+        world.must(&key("node", 0), Action::Redeem(offered.to_vec()));
+    }
+    world.windows(1);
+    let first = world.ledger.inspections(Scope::Backlog, ReplicaId::FIRST).next();
+    if let Some(replica) = first.map(|it| it.replica) {
+        world.inspect_one(Scope::Backlog, replica, finding);
+    }
+}
+
+#[test]
+fn a_node_that_is_back_in_time_forfeits_nothing_however_long_verifiers_take_over_its_copies() {
+    let (mut world, copies) = back_with_many_copies(TERM_WINDOWS);
+    (0..copies).for_each(|_| redeem_slowly(&mut world, Finding::Sound));
+    assert_eq!(world.node(0).collateral, STAKE - fee().times(copies));
+}
+
+#[test]
+fn a_node_that_keeps_verifiers_waiting_gets_back_only_what_it_delivers() {
+    const TERM: u32 = 25;
+    let (world, copies) = back_with_many_copies(TERM);
+    let assert_has_lost_all = |world: &World| {
+        let status = world.node(0);
+        assert_eq!(status.suspended, Credits::ZERO);
+        assert_eq!(status.collateral, STAKE - stake().times(copies));
+    };
+    let mut until_the_term_ends = world.clone();
+    (0..TERM).for_each(|_| redeem_slowly(&mut until_the_term_ends, Finding::Undelivered));
+    assert_has_lost_all(&until_the_term_ends);
+
+    let mut until_it_goes_away = world;
+    redeem_slowly(&mut until_it_goes_away, Finding::Undelivered);
+    until_it_goes_away.conduct[0] = Conduct::Dead;
+    until_it_goes_away.windows(profile().redeem_windows + 1);
+    assert_has_lost_all(&until_it_goes_away);
+}
+
 /// The sector's owner demands its first segment, and its first replica does not serve it.
 fn refuse_a_demand(world: &mut World, sector: SectorId) {
     world.must(&payer(), Action::Demand { sector, segment: 0 });
