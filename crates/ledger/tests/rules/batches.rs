@@ -66,7 +66,11 @@ fn a_segment_is_complete_when_full_marked_last_frozen_or_half_a_window_old() {
     assert!(is_complete(&world, sector, 2));
 
     world.save_batch(sector, 1);
-    world.slots_sealing(WINDOW_SLOTS / 2 - 1, &[]);
+    // Windows of 16 slots are a slot short of leaving time to seal and to commit after half of one.
+    for built_in in [Profile::rig(), Profile::production()] {
+        assert_eq!(built_in.filling_slots(), built_in.window_slots / 2);
+    }
+    world.slots_sealing(WINDOW_SLOTS / 2 - 2, &[]);
     assert!(!is_complete(&world, sector, 3) && world.sector(sector).open);
     world.slots_sealing(1, &[]);
     assert!(is_complete(&world, sector, 3) && !world.sector(sector).open);
