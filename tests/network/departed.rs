@@ -45,15 +45,18 @@ async fn holders_with_empty_disks_refill_them_from_an_evicted_node() {
 }
 
 #[tokio::test]
-async fn a_file_whose_holders_are_dead_is_saved_again_from_an_evicted_node() {
+async fn a_file_whose_holders_are_dead_is_repaired_from_an_evicted_node() {
     let (rig, bytes, nodes) = evict_one_and_kill_the_rest().await;
+    let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
     nodes[0].restart().await;
     wait_for("a read", async || rig.read("file").await.is_ok_and(|read| read == bytes)).await;
     for region in ["north", "south", "west"] {
         rig.add_node(region).await;
     }
-    wait_for("new replicas", async || rig.gateways()[0].log().contains("saved a file again")).await;
+    rig.wait_for_windows(1).await;
+    wait_for("three replicas", async || rig.status().await.under_replicated == 0).await;
+    let has_left = async || rig.status().await.nodes.iter().all(|it| it.id != nodes[0].id);
+    wait_for("it to go again", has_left).await;
     nodes[0].kill().await;
-    let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
 }
