@@ -6,7 +6,7 @@ use cheat::{Kind, Payer, Treachery, corrupt, turn};
 use protocol::calls::question::{Now, Time};
 use protocol::calls::report::Verdict;
 use protocol::calls::tails::TailsOf;
-use protocol::{Committee, Profile, Stage, Window};
+use protocol::{Committee, Profile, Saved, Stage, Statement, Window};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::cheating_nodes::{assert_only_these_were_ever_faulted, failures_of_others};
@@ -143,10 +143,13 @@ async fn a_leaked_beacon_earns_no_pass() {
 
 #[tokio::test]
 async fn a_liar_gets_no_fake_batch_saved_and_only_its_maker_forfeits() {
-    let Conspiracy { rig, friend, .. } =
+    let Conspiracy { rig, friend, liar, .. } =
         Conspiracy::start(three_nodes(), Treachery::FalseReports, Kind::Faker).await;
     let (payer, before) = (Payer::new(&rig).await, rig.status().await.nodes);
+    let receipt_shares = format!(r#"lane_votes_total{{kind="{}"}}"#, Saved::KIND);
+    let shares_before = liar.metric(&receipt_shares).await;
     assert!(!payer.fill(&payer.open().await.unwrap(), 1).await);
+    assert!(liar.metric(&receipt_shares).await > shares_before, "it did not sign for that batch");
     for (before, after) in before.iter().zip(rig.status().await.nodes) {
         assert_eq!(after.collateral < before.collateral, after.id == friend.id);
     }

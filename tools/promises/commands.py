@@ -1,6 +1,7 @@
 """Scenarios that follow the guides as a lab or an operator would, with the `lanternvault` command."""
 
 import contextlib
+import itertools
 import math
 import os
 import shutil
@@ -40,7 +41,8 @@ def ahead(net: Net) -> None:
     # Proofs must be under way again before an audit can pass.
     net.next_window()
     net.next_window()
-    for command in net.rng.sample(6 * ["renew", "audit", "get"], 18):
+    commands, judged = net.rng.sample(6 * ["renew", "audit", "get"], 18), 0
+    for command in itertools.islice(commands, 48):
         write = net.save(f"lab/cold/{next(net.ids)}", 200_000)
         receipt, path = net.dir / "receipt", net.dir / f"got-{next(net.ids)}"
         receipt.write_bytes(net.call("GET", write["key"], {"receipt": ""}).body)
@@ -49,13 +51,18 @@ def ahead(net: Net) -> None:
             succeeds(net, "new_files_can_be_renewed", "renew", receipt, "--until", ends)
         elif command == "audit":
             done = run(net, "audit", f"s3://{write['key']}", "--out", path)
-            # While the whole network's windows are late, no file may pass.
-            if "proofs are out of date" not in done.stderr:
+            # While the whole network's windows are late, no file may pass, so another is audited later.
+            if "proofs are out of date" in done.stderr:
+                commands.append("audit")
+                net.next_window()
+            else:
+                judged += 1
                 net.claim("audit_passes_sound_files", not done.returncode, repr(done.stderr), quiet=True)
         else:
             succeeds(net, "receipts_read_alone", "get", receipt, path)
             is_exact = not path.exists() or path.read_bytes() == content(write["seed"], write["size"])
             net.claim("reads_are_exact", is_exact, write["key"], quiet=True)
+    net.claim("audit_passes_sound_files", judged == 6, f"{judged} of 6 audits had proofs that were up to date")
     net.settle()
 
 

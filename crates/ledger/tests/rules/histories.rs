@@ -4,13 +4,16 @@
 //!
 //! Balances are unsigned and their subtraction panics, so one that went negative would fail too.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
-use ledger::{Answers, Ledger};
+use ledger::{Answers, Inspection, Ledger};
 use proof::SectorRoot;
 use proptest::prelude::*;
-use protocol::calls::question::{Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf};
+use protocol::calls::question::{
+    EndOfRepair, Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf, RepairsFor, WantedFrom,
+};
 use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
 use protocol::calls::tails::DataRootsOf;
 use protocol::calls::verifier::Certify;
@@ -94,6 +97,53 @@ fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> 
 thread_local! {
     /// Every replica that verifiers have decoded in its seat.
     static DECODED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
+    /// Whether verifiers are just now finding every recheck sound.
+    static RECHECKS_PASS: Cell<bool> = Cell::default();
+}
+
+/// Besides, what a repair leaves behind when it ends before its commit stays a source: its node must
+/// keep it, and may offer each segment that no seat has. An offer that verifiers have read is listed.
+fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
+    assert_no_copy_is_given_up_early(before, after);
+    static KEYS: LazyLock<Vec<PublicKey>> =
+        LazyLock::new(|| (0..NODES).map(|node| key("node", node).public()).collect());
+    let locate = |ledger: &Ledger, id| ledger.answer(&Locate(id)).flatten();
+    let unlisted = |sector: &SectorInfo, node: PublicKey| {
+        let own = sector.holders().filter(|it| it.node.key == node);
+        own.fold(SegmentSet::first(sector.segments), |rest, it| rest & it.placeholders)
+    };
+    for (id, &node) in (0..).map(NodeId).zip(KEYS.iter()) {
+        let running = before.answer(&RepairsFor { node, known: vec![] }).into_iter().flatten();
+        for terms in running.filter(|it| after.answer(&EndOfRepair(it.replica)).is_some()) {
+            let RepairTerms { replica, placeholders, .. } = terms;
+            let Some(sector) = locate(after, replica.sector) else { continue };
+            if stand_ins(after, &sector, placeholders) >= 2 {
+                continue;
+            }
+            let fate = after.answer(&FateOf(vec![replica])).unwrap()[0];
+            assert_ne!(fate, Fate::Released, "{replica} may be deleted");
+            let is_up =
+                |it: &&SeatInfo| after.answer(&StatusOf(it.node.key)).flatten().unwrap().present;
+            let unserved = |rest, it: &SeatInfo| rest & (it.placeholders | it.unreadable);
+            let needed = sector.holders().filter(is_up).fold(unlisted(&sector, node), unserved);
+            let mut offers = after.inspections(Scope::Recheck, ReplicaId::FIRST);
+            let wanted = after.answer(&WantedFrom { node, sector: sector.id });
+            let may_offer = wanted.is_none_or(|wanted| (needed - wanted).is_empty())
+                || offers.any(|it| (it.node, it.replica.sector) == (id, sector.id));
+            assert!(may_offer, "{replica} was forgotten");
+        }
+    }
+    for offer in before.inspections(Scope::Recheck, ReplicaId::FIRST) {
+        let Inspection { replica, node, placeholders, .. } = *offer;
+        if after.inspection(Scope::Recheck, replica).is_none()
+            && RECHECKS_PASS.get()
+            && let [Some(was), Some(is)] = [before, after].map(|it| locate(it, replica.sector))
+            && was.holders().all(|it| it.replica != replica)
+        {
+            let forgotten = unlisted(&is, KEYS[node.0 as usize]) - placeholders;
+            assert!(forgotten.is_empty(), "the offer {replica} was forgotten");
+        }
+    }
 }
 
 impl History {
@@ -101,7 +151,7 @@ impl History {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
-        world.watcher = Some(assert_no_copy_is_given_up_early);
+        world.watcher = Some(assert_no_source_is_forgotten);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         DECODED.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
@@ -136,7 +186,9 @@ impl History {
                 let scope = [Scope::Repair, Scope::Service, Scope::Backlog][a as usize % 3];
                 world.inspect(scope, finding.unwrap_or(Finding::Sound));
                 world.inspect(Scope::Demand, finding.unwrap_or(Finding::Sound));
+                RECHECKS_PASS.set(finding.is_none());
                 world.inspect(Scope::Recheck, finding.unwrap_or(Finding::Sound));
+                RECHECKS_PASS.set(false);
                 self.send(&payer(), Action::Demand { sector, segment: b % 2 });
                 self.send(&key("node", node), Action::Demand { sector, segment: a % 2 });
                 let replica = ReplicaId { sector, number: b % 4 };
