@@ -1,10 +1,10 @@
 //! Tells an emptied folder from one whose disk is not mounted.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf, absolute};
 
-use crate::FileError;
+use crate::{FileError, is_mount_point};
 
 /// Where each of a role's folders last had its file system mounted.
 #[derive(Debug, Clone)]
@@ -49,8 +49,18 @@ impl Mounts {
     }
 }
 
-/// It goes by the device, since a service manager may bind a bare mount point onto itself.
+/// Being a mount point is not enough, since a service manager may bind a bare one onto itself.
 fn begins_file_system(folder: &Path) -> bool {
     let device = |path: &Path| Some(path.metadata().ok()?.dev());
     device(folder).zip(folder.parent().and_then(device)).is_some_and(|(own, above)| own != above)
+        || covers_another_folder(folder).unwrap_or(false)
+}
+
+/// Whether another folder of the same file system is bound here. A listing of the parent still gives
+/// the inode that is underneath.
+fn covers_another_folder(folder: &Path) -> Option<bool> {
+    is_mount_point(folder).ok().filter(|&it| it)?;
+    let folder = if folder.is_symlink() { folder.canonicalize().ok()? } else { folder.to_owned() };
+    let covered = folder.parent()?.read_dir().ok()?.flatten().find(|it| it.path() == folder)?;
+    Some(covered.ino() != folder.metadata().ok()?.ino())
 }

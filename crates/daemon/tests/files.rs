@@ -1,9 +1,12 @@
 //! Configuration, keys and data folders.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
 
-use daemon::{DataDir, create_key, load_key, read_config, write_atomically};
+use daemon::{DataDir, Mounts, create_key, load_key, read_config, write_atomically};
 
 #[derive(Debug, PartialEq, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -108,4 +111,29 @@ fn a_stamp_that_is_cut_short_is_called_damaged_and_not_another_s() {
         assert!(refusal.contains("STAMP is damaged"), "{refusal}");
         assert_eq!(fs::read(&stamp).unwrap(), sound[..length]);
     }
+}
+
+#[test]
+fn a_bare_mount_point_is_told_from_a_folder_of_the_same_file_system_that_was_bound_there() {
+    let home = tempfile::tempdir().unwrap();
+    ["disk", "data"].into_iter().for_each(|it| fs::create_dir(home.path().join(it)).unwrap());
+    // The mounts are only for this child, and others reach them through `/proc`.
+    let mut shell = Command::new("unshare");
+    shell.args(["--map-root-user", "--mount", "sh", "-e"]).current_dir(&home);
+    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let folder = PathBuf::from(format!("/proc/{}/cwd/data", shell.id()));
+    let mut run = |command| {
+        writeln!(shell.stdin.as_ref().unwrap(), "{command}; echo").unwrap();
+        shell.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    };
+    let mounts = Mounts::beside(&home.path().join("key"));
+    run("mount -n --bind disk data");
+    mounts.note(&folder);
+    run("umount -n data");
+    assert!(mounts.check(&folder).is_err(), "the bare mount point passes for the disk");
+    run("mount -n --bind data data");
+    assert!(mounts.check(&folder).is_err(), "it passes once it is bound onto itself");
+    run("mount -n --bind disk data");
+    mounts.check(&folder).unwrap();
+    shell.wait().unwrap();
 }
