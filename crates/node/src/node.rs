@@ -1,6 +1,6 @@
 //! A node's parts, and what they share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -23,10 +23,10 @@ use crate::reclaimer::Reclaimer;
 use crate::retention::{Retention, Trash};
 use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::mount::Mounts;
-use crate::store::{Space, Stamp, Store};
+use crate::store::{Replica, Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{Searches, Wounds, refusal_timeout};
+use crate::upkeep::{Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -54,7 +54,8 @@ pub struct Node {
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
-    pub(crate) quarantine_searches: tokio::sync::Mutex<Searches>,
+    /// The replicas that no peer could heal, with the segments that they lack.
+    pub(crate) unhealed: Mutex<BTreeMap<ReplicaId, (Replica, Vec<u32>)>>,
     /// What the configuration offers.
     pub(crate) full_offer: NodeOffer,
     /// The store's room when the disks were last checked.
@@ -124,7 +125,7 @@ impl Node {
                 .map_err(Error::Threads)?,
             reads: Reads::new(cores),
             wounds: Mutex::default(),
-            quarantine_searches: <_>::default(),
+            unhealed: Mutex::default(),
             standby: watch::Sender::default(),
             witness: network.witness_in(&config.data_dir),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),

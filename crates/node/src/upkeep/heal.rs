@@ -96,6 +96,7 @@ impl Node {
             false => absent,
         };
         if let Err(setback) = self.restore(replica, contents, &lacking).await {
+            lock(&self.unhealed).insert(id, (replica, lacking.clone()));
             self.report_damage(seat, lacking).await?;
             return Err(setback);
         }

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
-pub(crate) use quarantine::Searches;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 
@@ -43,6 +42,7 @@ impl Node {
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "redeem", Duration::ZERO, Self::redeem_copies);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);
+        self.repeat(jobs, "quarantine", Duration::ZERO, Self::search_quarantine);
         jobs.spawn("standby", self.clone().offer_standby_copies());
         jobs.spawn("reclaim", self.clone().reclaim_masked());
         self.tails.start_jobs(jobs);

@@ -1,43 +1,64 @@
-//! Looking for a segment that no peer has among the slots whose records have rotted.
+//! Looking for segments that no peer has among the slots whose records have rotted.
 
-use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
 
-use bytes::Bytes;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use proof::DataRoot;
-use protocol::ReplicaId;
+use protocol::calls::tails::DataRootsOf;
+use tokio::time::sleep;
 
+use super::Setback;
 use crate::Node;
-use crate::store::Replica;
+use crate::store::{Replica, Sealed, Segment};
 
-/// How many slots each segment has been looked for in, in vain.
-pub(crate) type Searches = HashMap<(ReplicaId, u32), usize>;
+/// A search that finds nothing is made again and again, so it rests this many times as long as it took.
+const REST_FACTOR: u32 = 9;
 
 impl Node {
-    /// Only decoding a slot with the segment's key tells whether it is the one. So one search runs at
-    /// a time, and is made again only if there are more slots to read.
-    pub(super) async fn find_in_quarantine(
+    /// Goes through the replicas that could not be healed. Healing from peers goes on meanwhile.
+    pub(super) async fn search_quarantine(self: Arc<Self>) -> Result<(), Setback> {
+        let (began, unhealed) = (Instant::now(), std::mem::take(&mut *lock(&self.unhealed)));
+        for (replica, lacking) in unhealed.into_values() {
+            if self.store.quarantined().is_empty() {
+                break;
+            }
+            let roots = self.ask(DataRootsOf(replica.id.sector)).await?.unwrap_or_default();
+            for (index, root) in (0..).zip(roots).filter(|(index, _)| lacking.contains(index)) {
+                if let Some(found) = self.find_in_quarantine(replica, index, root).await {
+                    let store = self.store.clone();
+                    blocking(move || store.put(&replica, &[found])).await?;
+                }
+            }
+        }
+        sleep(self.profile().slot().max(began.elapsed() * REST_FACTOR)).await;
+        Ok(())
+    }
+
+    /// Only decoding a slot with the segment's key tells whether it is the one.
+    async fn find_in_quarantine(
         &self,
         replica: Replica,
         index: u32,
         root: DataRoot,
-    ) -> Option<Bytes> {
-        let mut searches = self.quarantine_searches.lock().await;
-        let (place, spots) = ((replica.id, index), self.store.quarantined());
-        if spots.len() <= searches.get(&place).copied().unwrap_or(0) {
-            return None;
+    ) -> Option<Sealed> {
+        let key = replica.key(&self.key(), index, &root);
+        for spot in self.store.quarantined() {
+            if self.store.segment(replica.id, index).is_some() {
+                break;
+            }
+            let store = self.store.clone();
+            let decode = move || {
+                let mut bytes = store.read_quarantined(spot).ok()?;
+                let (sealed, stored) = store.layout().store(&bytes).ok()?;
+                seal::unseal(&replica.seal, &key, &mut bytes).ok()?;
+                root.matches(&bytes)
+                    .then_some(Sealed { segment: Segment { index, data: root, sealed }, stored })
+            };
+            if let found @ Some(_) = blocking(decode).await {
+                return found;
+            }
         }
-        let (store, key) = (self.store.clone(), replica.key(&self.key(), index, &root));
-        let decode = move |spot| {
-            let mut bytes = store.read_quarantined(spot).ok()?;
-            seal::unseal(&replica.seal, &key, &mut bytes).ok()?;
-            root.matches(&bytes).then(|| bytes.into())
-        };
-        let count = spots.len();
-        let found = blocking(move || spots.into_iter().find_map(decode)).await;
-        if found.is_none() {
-            searches.insert(place, count);
-        }
-        found
+        None
     }
 }

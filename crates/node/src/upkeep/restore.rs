@@ -103,12 +103,7 @@ impl Node {
             }
             let bytes = match self.own_plaintext(replica.id.sector, index, root).await {
                 Some(bytes) => bytes,
-                None => match self.reader.segment(replica.id.sector, index, root).await {
-                    Ok(bytes) => bytes,
-                    Err(error) => {
-                        self.find_in_quarantine(replica, index, root).await.ok_or(error)?
-                    }
-                },
+                None => self.reader.segment(replica.id.sector, index, root).await?,
             };
             Ok::<_, Setback>(Plain { index, root, bytes })
         };
