@@ -1,6 +1,7 @@
 /* Preloaded into a process, this harms the files under FAILING_FOLDER as the link FAILING_FAULT says:
  *
  *   sync                 every sync fails
+ *   read                 every read fails
  *   hang                 every read waits
  *   stall                every write waits
  *   stuck NAME FROM TO   like the next, but each try waits
@@ -37,7 +38,7 @@ static int fails(enum operation operation, int descriptor, long at, long size) {
     if (sscanf(fault, "bad %63s %ld %ld", name, &from, &to) == 3) {
         return operation != SYNC && strstr(path, name) && at < to && from < at + size;
     }
-    return operation == SYNC && strcmp(fault, "sync") == 0;
+    return operation != WRITE && strcmp(fault, operation == SYNC ? "sync" : "read") == 0;
 }
 
 ssize_t pread64(int descriptor, void *bytes, size_t size, off64_t at) {

@@ -93,6 +93,15 @@ async fn uploads_avoid_such_a_node_if_its_writes_hang() {
         .await;
 }
 
+#[tokio::test]
+async fn such_a_node_offers_no_room_while_its_reads_fail() {
+    let (rig, node) = avoid_a_lone_node("read").await;
+    let room = async || rig.node_status(&node).await.capacity_segments;
+    wait_for("an empty offer", async || room().await < 1000).await;
+    std::fs::remove_file(rig.path("fault")).unwrap();
+    wait_for("its room", async || room().await > 1000).await;
+}
+
 async fn avoid_a_lone_node(fault: &str) -> (Rig, Process) {
     let rig = Setup { nodes: 4, regions: 3, ..Setup::default() }.start().await;
     let node = &rig.nodes()[2];

@@ -162,6 +162,7 @@ impl MaskedStore {
         plaintext: &[u8],
     ) -> Result<Commitment, StoreError> {
         self.mask_and_keep(replica, key, plaintext, true)
+            .inspect_err(|_| self.store.suspect_first_disk())
     }
 
     fn mask_and_keep(

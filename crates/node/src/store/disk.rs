@@ -201,6 +201,10 @@ impl Disk {
         (was != is_read_only).then_some(is_read_only)
     }
 
+    pub(super) fn suspect(&self) {
+        self.gate.suspect();
+    }
+
     pub(super) fn is_read_only(&self) -> bool {
         self.is_read_only.load(Ordering::Relaxed)
     }

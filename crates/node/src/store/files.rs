@@ -86,13 +86,15 @@ impl Files {
             .is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem || !self.is_synced())
     }
 
-    /// Writes and syncs a block of a scratch file.
+    /// Writes and syncs a block of a scratch file, and reads it back from the disk.
     pub(super) fn test_write(&self) -> io::Result<()> {
         self.check_attached()?;
         let path = self.folder.path().join(TEST_FILE);
         let file = File::create(&path)?;
         let written = file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_all());
-        written.and(fs::remove_file(path))
+        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        let read = written.and_then(|()| File::open(&path)?.read_exact_at(&mut [0; 4096], 0));
+        read.and(fs::remove_file(path))
     }
 
     /// Fails if the folder has vanished, or has been emptied or swapped for another.

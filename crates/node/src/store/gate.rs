@@ -39,7 +39,7 @@ pub(crate) struct Gate {
     writes: Abandoned,
     /// The writes that are under way, each with the time at which a check first saw it.
     under_way: Mutex<Vec<(Weak<()>, Option<Instant>)>>,
-    /// Whether a write has failed since the last test write that passed.
+    /// Whether a write, or a read for a new batch, has failed since the last test write that passed.
     is_suspect: AtomicBool,
 }
 
@@ -83,7 +83,11 @@ impl Gate {
         under_way.push((Arc::downgrade(&running), None));
         drop(under_way);
         let written = self.check_answers().and_then(|()| write());
-        written.inspect_err(|_| self.is_suspect.store(true, Ordering::Relaxed))
+        written.inspect_err(|_| self.suspect())
+    }
+
+    pub(super) fn suspect(&self) {
+        self.is_suspect.store(true, Ordering::Relaxed);
     }
 
     /// Whether some write has outlasted the timeout. Those of pads and batches are never given up.

@@ -136,6 +136,11 @@ impl Store {
         self.state().disk(0).is_some_and(|disk| disk.is_read_only())
     }
 
+    /// Has the first disk tested. It counts as read-only for as long as that fails.
+    pub(crate) fn suspect_first_disk(&self) {
+        self.state().disk(0).inspect(|disk| disk.suspect());
+    }
+
     /// The room on the first disk, which also holds pads and masked batches.
     pub fn first_space(&self) -> Space {
         let disk = self.state().disk(0);

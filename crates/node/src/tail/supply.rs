@@ -232,11 +232,11 @@ impl TailKeeper {
         blocking(move || masked.pads.keys().into_iter().for_each(|it| masked.pads.scrub_spare(it)))
             .await;
         loop {
-            let masked = self.masked.clone();
+            let (masked, store) = (self.masked.clone(), self.store.clone());
             blocking(move || {
                 masked.pads.check_presence();
                 if let Some(&key) = masked.pads.keys().choose(&mut rand::rng()) {
-                    let _ = masked.pads.read_whole(key);
+                    _ = masked.pads.read_whole(key).inspect_err(|_| store.suspect_first_disk());
                     masked.pads.scrub_spare(key);
                 }
                 masked.tend_spare_pads();
