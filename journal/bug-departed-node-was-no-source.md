@@ -32,6 +32,17 @@ The job `rescue` saves their files again if a segment is lost, or if no replica 
 
 A read that every holder has failed may wait a second more for the list of those nodes, which a reader fetches at most eight times a window. A departed node that stalls can delay such a read by 5 s and 4 s for each megabyte.
 
+## Offers from a node that has left
+
+That fix left a file with dead holders in need of its gateway, and its old receipt read it only while the departed node ran. So rules 11 take such a node's offer of any segment that no present holder serves.
+Once verifiers have read it, the node is a leaving member again, and the sector is repaired as usual. The ledger records the windows in between, so that no verdict appears for them afterwards.
+
+We first meant to take the node back as soon as it offered. But an operator can have any number of departed keys, and members that fall silent together look like an outage. For the same reason, only one such node of each operator offers for a sector at a time.
+
+The tests are `a_sector_is_rebuilt_from_a_node_that_had_left_which_then_leaves_again` and `a_file_whose_holders_are_dead_is_repaired_from_an_evicted_node`. The second replaces the test of the gateway's rescue, which is now needed only under rules 10 and for a node that does not offer, and has no test of its own.
+
+It costs one more table on the ledger. A node with no stake can now make verifiers try four reads at a time, while some sector has a segment that nobody serves.
+
 ## What remains
 
-When the holders are dead, the file needs its gateway to get new replicas, and its old receipt reads it only while the departed node runs. `audit` calls it lost or unproven until then. Offers from departed nodes would end both.
+Such a node is found only at the address that it last had.

@@ -206,4 +206,9 @@ impl Ledger {
     pub fn is_present(&self, node: NodeId) -> bool {
         self.tables.nodes[node].is_present()
     }
+
+    /// Whether verifiers go on with its inspections. No slot asks one that has left, but it may offer a copy.
+    pub fn is_inspectable(&self, node: NodeId) -> bool {
+        self.is_present(node) || self.has_rules_11() && self.tables.nodes[node].has_left()
+    }
 }

@@ -202,8 +202,11 @@ impl Ledger {
     }
 
     fn members_in(&self, window: Window) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.tables.nodes.iter().filter(move |(_, node)| {
-            node.joined <= window && !matches!(node.standing, Standing::Left(last) if last < window)
+        self.tables.nodes.iter().filter(move |&(id, node)| {
+            let mut gaps = self.tables.membership_gaps.get(id).into_iter().flatten();
+            node.joined <= window
+                && !gaps.any(|gap| gap.contains(&window))
+                && !matches!(node.standing, Standing::Left(last) if last < window)
         })
     }
 }

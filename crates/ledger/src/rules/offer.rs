@@ -5,12 +5,16 @@
 //! *standby*: its node may not delete it while the sector is degraded, and offers it instead. An offer
 //! that passes is listed as a source for reads and repairs, under a new replica number, so that no
 //! node can take another's. A node answers a read from any copy that it has of the sector.
+//!
+//! A node that has left may offer what no holder serves. Once verifiers have read that, it is a member
+//! again for as long as its copy is listed.
 
 use proof::Commitment;
 use protocol::calls::report::Standing;
-use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
+use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, SegmentSet, Window};
 
 use super::require;
+use super::window::VERDICTS_KEPT_WINDOWS;
 use crate::Ledger;
 use crate::state::{Inspection, Retired, RetiredKind};
 
@@ -46,7 +50,8 @@ impl Ledger {
         sector: SectorId,
         segments: SegmentSet,
     ) -> Result<(NodeId, SegmentSet), Rejection> {
-        let node = self.as_node(author)?;
+        let known = self.tables.node_ids.get(author).filter(|_| self.has_rules_11());
+        let node = known.map_or_else(|| self.as_node(author), |&id| Ok(id))?;
         let offered = segments & self.wanted_segments(node, sector);
         require(!offered.is_empty(), Rejection::NotFound)?;
         require(self.has_room_to_offer(node), Rejection::Busy)?;
@@ -68,21 +73,41 @@ impl Ledger {
         if self.tables.open.contains(id) || self.open_offers(node).any(|it| it.sector == id) {
             return SegmentSet::EMPTY;
         }
-        let all = SegmentSet::first(sector.segments);
-        let useful = if !self.is_short_of_replicas(id) {
+        let useful = if self.tables.nodes[node].has_left() {
+            self.wanted_from_departed(node, id)
+        } else if !self.is_short_of_replicas(id) {
             self.gaps(id)
         } else if self.tables.nodes[node].standing == Standing::Active
             && self.offered_copies(id).count() < OFFERS_PER_SECTOR
         {
-            all
+            SegmentSet::first(sector.segments)
         } else {
-            let present = self.holders(id).filter(|it| self.is_present(it.node));
-            present.fold(all, |unserved, it| {
-                unserved - (self.real_segments(it.replica) - self.damage_of(it.replica).unreadable)
-            })
+            self.unserved_segments(id)
         };
         let own = self.holders(id).filter(|it| it.node == node);
         own.fold(useful, |wanted, it| wanted - self.real_segments(it.replica))
+    }
+
+    /// An operator can have any number of nodes that have left, so only one of them offers at a time.
+    fn wanted_from_departed(&self, node: NodeId, sector: SectorId) -> SegmentSet {
+        let operator = self.tables.nodes[node].operator;
+        let mut being_read = self.rechecks_of(sector).map(|it| &self.tables.nodes[it.node]);
+        if !self.has_rules_11() || being_read.any(|it| it.has_left() && it.operator == operator) {
+            return SegmentSet::EMPTY;
+        }
+        self.unserved_segments(sector)
+    }
+
+    fn unserved_segments(&self, sector: SectorId) -> SegmentSet {
+        let present = self.holders(sector).filter(|it| self.is_present(it.node));
+        present.fold(SegmentSet::first(self.tables.sectors[sector].segments), |unserved, it| {
+            unserved - (self.real_segments(it.replica) - self.damage_of(it.replica).unreadable)
+        })
+    }
+
+    fn rechecks_of(&self, sector: SectorId) -> impl Iterator<Item = &Inspection> {
+        let onwards = self.inspections(Scope::Recheck, ReplicaId { sector, number: 0 });
+        onwards.take_while(move |it| it.replica.sector == sector)
     }
 
     fn offered_copies(&self, sector: SectorId) -> impl Iterator<Item = (ReplicaId, Retired)> {
@@ -93,8 +118,11 @@ impl Ledger {
     pub(super) fn accept_offer(&mut self, inspection: &Inspection) {
         let &Inspection { node, replica: new, commitment, placeholders, .. } = inspection;
         let sector = new.sector;
-        if self.tables.nodes[node].has_left() {
-            return;
+        if let Standing::Left(last) = self.tables.nodes[node].standing {
+            if !self.has_rules_11() {
+                return;
+            }
+            self.take_back(node, last);
         }
         let earlier = self.offered_copies(sector).find(|(_, it)| it.node == node);
         let replica = earlier.map_or(new, |(replica, _)| replica);
@@ -118,11 +146,20 @@ impl Ledger {
         self.queue_repairs(sector);
     }
 
+    /// Makes a node that left after this window a member again, with no verdicts for the time between.
+    fn take_back(&mut self, node: NodeId, last: Window) {
+        let now = self.head.window;
+        let mut gaps = self.tables.membership_gaps.remove(node).unwrap_or_default();
+        gaps.retain(|gap| now < gap.end.after(VERDICTS_KEPT_WINDOWS));
+        gaps.push(last.after(1)..now);
+        self.tables.membership_gaps.insert(node, gaps);
+        let node = &mut self.tables.nodes[node];
+        (node.standing, node.silent_slots) = (Standing::Leaving, 0);
+    }
+
     /// Forgets the offers that verifiers are reading of a sector that ends.
     pub(super) fn cancel_offers(&mut self, sector: SectorId) {
-        let onwards = self.inspections(Scope::Recheck, ReplicaId { sector, number: 0 });
-        let own = onwards.map(|it| it.replica).take_while(|it| it.sector == sector);
-        for replica in own.collect::<Vec<_>>() {
+        for replica in self.rechecks_of(sector).map(|it| it.replica).collect::<Vec<_>>() {
             self.tables.inspections.remove((Scope::Recheck, replica));
         }
     }

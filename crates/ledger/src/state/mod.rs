@@ -20,6 +20,7 @@ mod tail;
 
 use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
 
 use proof::{DataRoot, Layout};
@@ -235,6 +236,8 @@ tables! {
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
     /// For each closed window, the nodes that had faulty replicas, and how many.
     16 verdicts: Window => Vec<(NodeId, u32)>,
+    /// The windows between a node's leaving and its coming back with a last copy.
+    80 membership_gaps: NodeId => Vec<Range<Window>>,
     /// When the open window and each remembered one took place. No rule reads this.
     32 dates: Window => WindowDates,
     /// Replicas that were still void when a window closed, until they are proved or miss.

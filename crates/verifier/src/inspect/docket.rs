@@ -67,7 +67,7 @@ impl Docket for Ledger {
 fn duty_of(ledger: &Ledger, inspection: &Inspection) -> Duty {
     let &Inspection { scope, replica, serial, node, ref segments, .. } = inspection;
     let voted = (0..ledger.committee().verifiers.len()).filter(|&seat| inspection.has_vote(seat));
-    let (present, votes) = (ledger.is_present(node), voted.map(|seat| 1 << seat).sum());
+    let (present, votes) = (ledger.is_inspectable(node), voted.map(|seat| 1 << seat).sum());
     let slots_past_due = if scope == Scope::Seal { ledger.slots_past_due(replica) } else { 0 };
     let segments = segments.clone();
     let requester = inspection.requester.map(|requester| requester.key);
