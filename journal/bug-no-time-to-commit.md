@@ -36,4 +36,13 @@ We found that by reading, and do not know whether it played a part in this run.
 **Tests.** `a_node_has_time_to_seal_and_to_commit_wherever_in_a_window_its_segment_becomes_complete` and `a_tail_whose_time_has_run_out_shares_its_batch_with_no_repair`.
 Each fails without its fix. With both, `absence` held at that seed, in one run at load averages of 135 to over 1,000.
 
-**What remains.** A node whose cores are taken away for longer than all of that is still late. And on a custom profile that only just fits its window, a stall of the ledger can still leave only the quarter.
+## Profiles that only just fit
+
+That left a custom profile which only just fits its window with the bare quarter after a stall of the ledger. With lanes the same became true of `rig` and `production`, whenever a lane was slow to close.
+
+Under rules 11 every profile has the round trip. Where it would not fit in the window, segments fill for a slot or two less, so that a lane which closes promptly is still due within a window. `rig` and `production` fill for as long as before.
+The test is `a_stall_of_the_ledger_leaves_time_to_seal_and_to_commit_on_any_profile`.
+
+It costs those slots of filling. After a slow close, conspirators also have a deadline and a slot more before they must seal.
+
+**What remains.** A node whose cores are taken away for longer than all of that is still late.

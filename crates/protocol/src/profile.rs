@@ -283,6 +283,15 @@ impl Profile {
     /// if a node would otherwise not have [its time to seal](Self::sealing_slots) within the window.
     /// A window that is too short for that in any case is left as it is, and the seal is due later.
     pub fn filling_slots(&self) -> u32 {
+        let left = self.window_slots.saturating_sub(self.slots_ahead() + self.sealing_slots());
+        match self.most_filling_slots() {
+            0 => self.filling_slots_in_rules_10(),
+            _ => self.filling_slots_in_rules_10().min(left.max(1)),
+        }
+    }
+
+    /// The same, if a seal needed no time to be committed.
+    pub fn filling_slots_in_rules_10(&self) -> u32 {
         let half = self.window_slots.div_ceil(2);
         match self.most_filling_slots() {
             0 => half,
@@ -303,15 +312,16 @@ impl Profile {
 
     /// A node's least time to seal, in slots that were opened after its segment became complete.
     ///
-    /// Where a window is too short for that, a round trip to the verifiers can take longer than the
-    /// seal. So the node also gets a deadline to hear of the segment and to commit, and one more slot,
-    /// since the first may be settled at once.
+    /// Beside the time for the seal, it gets a deadline to hear of the segment and to commit, and one
+    /// more slot, since the first may be settled at once.
     pub fn sealing_slots(&self) -> u32 {
-        if self.most_filling_slots() > 0 {
-            return self.quarter_slots();
-        }
         let time_ms = (self.sealing_time() + self.deadline()).as_millis();
         time_ms.div_ceil(self.slot_ms.into()) as u32 + 1
+    }
+
+    /// Rules 10 leave time to commit only where the seal is due after its window in any case.
+    pub fn sealing_slots_in_rules_10(&self) -> u32 {
+        if self.most_filling_slots() > 0 { self.quarter_slots() } else { self.sealing_slots() }
     }
 
     fn quarter_slots(&self) -> u32 {

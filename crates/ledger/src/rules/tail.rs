@@ -90,7 +90,10 @@ impl Ledger {
         sector.unsealed = sector.unsealed.map(|count| count + 1);
         self.change_sector(id, sector);
 
-        let filling_until = self.head.slots.after(self.profile().filling_slots());
+        let filling_until = self.head.slots.after(match self.has_rules_11() {
+            true => self.profile().filling_slots(),
+            false => self.profile().filling_slots_in_rules_10(),
+        });
         let overdue_from = self.head.slots.after(self.profile().window_slots);
         self.tail_mut(id).filling_until = Some(filling_until);
         self.review_at(filling_until, id);
@@ -119,7 +122,10 @@ impl Ledger {
     /// before a node can hear that this segment is complete. This moves the deadline if the lane was slow
     /// to close, or on an insecure profile that keeps more than about five eighths of a window open.
     fn leave_time_to_seal(&mut self, id: SectorId, segment: u32) {
-        let later_slots = self.profile().sealing_slots();
+        let later_slots = match self.has_rules_11() {
+            true => self.profile().sealing_slots(),
+            false => self.profile().sealing_slots_in_rules_10(),
+        };
         let earliest = self.head.slots.after(self.head.lap.open_slots + later_slots);
         let replicas = self.tail_mut(id).replicas.values_mut();
         let copies = replicas.filter_map(|replica| replica.masked.get_mut(&segment));

@@ -535,6 +535,32 @@ fn a_node_has_time_to_seal_and_to_commit_wherever_in_a_window_its_segment_become
     }
 }
 
+/// The first three only just fit their windows. On `rig` it takes a lane that is slow to close.
+#[test]
+fn a_stall_of_the_ledger_leaves_time_to_seal_and_to_commit_on_any_profile() {
+    for (slot_ms, deadline_ms, window_slots, closing_slots) in
+        [(1000, 500, 13, 0), (800, 1200, 10, 0), (100, 500, 54, 0), (1000, 500, 60, 50)]
+    {
+        let timing = Profile { slot_ms, deadline_ms, window_slots, ..profile() };
+        let mut world = world_timed_as(&timing);
+        world.save_tail();
+        world.gives_tips = false;
+        world.slots(closing_slots);
+        world.give_tips();
+        world.gives_tips = true;
+        while world.stages(0) == [Stage::Filling] {
+            world.slots(1);
+        }
+        // These are settled as the stall ends, and so is the first of those that are opened then.
+        let open = world.ledger.rounds().filter(|round| round.is_slot()).count() as u32;
+        let needed = timing.sealing_time() + timing.deadline();
+        world.slots(open + needed.div_duration_f64(timing.slot()).ceil() as u32);
+        world.seal_all_but(&[]);
+        world.windows(2);
+        world.assert_no_faults_but(&[]);
+    }
+}
+
 #[test]
 fn a_close_that_takes_an_eighth_of_a_window_gains_no_time_to_seal_on_the_built_in_profiles() {
     for timing in [Profile::rig(), Profile::production()] {
