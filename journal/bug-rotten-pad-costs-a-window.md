@@ -19,4 +19,12 @@
 
 **The cost.** A node writes one more segment for each lane, without a sync, while the verifiers vote on its first batch.
 
-**What remains.** The copies borrow the room that is set aside for batches. So once batches fill over half of that room, some pads have no copy. Rot in both copies still costs a window, as rot in the batch itself does.
+**Two holes that this left,** both found by reading:
+
+- The copies borrowed only the room that is set aside for batches, so once batches filled over half of it, some pads had none. They now borrow the disk's free room too, and are deleted when that runs short.
+  The test is `a_rotten_pad_costs_no_opening_although_every_pad_masks_a_full_segment`. A busy node now writes a copy for every lane.
+- A copy was made once and never checked, so one that a power cut had torn stayed so. The node now checks them all at its start and one at a time afterwards, and makes any that is damaged or missing.
+  The test is `a_spare_pad_that_is_torn_or_missing_is_made_again`.
+
+**What remains.** On a first disk with under four free segments for each pad, some pads still have no copy while batches fill over half of their room. `nor_does_it_on_a_disk_that_is_nearly_full` is expected to fail.
+Rot in both copies still costs a window, as rot in the batch itself does.

@@ -17,3 +17,7 @@ The receipt's own certificate was rejected as evidence, since earlier batches of
 **The cost.** It takes rules 11, and one more small file for each masked batch.
 
 **What remains.** The treasury can still close a lane whose only honest node has been away for a window.
+`a_lane_keeps_what_its_only_honest_node_has_opened_however_long_that_is_away` is expected to fail.
+
+We looked for a rule that does better, and found none. While that node is away, nobody who is honest and in reach knows of the batch, so the ledger sees just what it would if the node were dead and the other two honest. Waiting for ever would then stop the owner's uploads for good.
+Taking its certificate after the close would change the root of a segment that others have sealed. The node does keep the batch, since it deletes at once only what it never opened.

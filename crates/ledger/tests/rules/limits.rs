@@ -5,7 +5,7 @@ use protocol::calls::faults::Faults;
 use protocol::calls::report::VerdictsOf;
 use protocol::*;
 
-use crate::tail_world::WINDOW_SLOTS;
+use crate::tail_world::{WINDOW_SLOTS, batch_at};
 use crate::world::*;
 
 /// Node 0 holds the only sector, and one node is spare.
@@ -185,4 +185,47 @@ fn a_late_seal_fails_only_the_windows_in_which_it_is_overdue_and_costs_no_collat
         assert_eq!((world.holders(sector), world.node(slow).collateral), (holders, STAKE));
         world.assert_no_faults_but(&[slow]);
     }
+}
+
+/// Until they seal, three nodes can answer with their pads and one copy.
+#[test]
+#[should_panic(expected = "it has passed on a masked copy")]
+fn no_window_is_passed_on_a_copy_that_three_nodes_could_share() {
+    let mut world = World::with_pads(3);
+    world.slots(WINDOW_SLOTS / 2);
+    world.save_tail();
+    world.windows(1);
+    assert_ne!(passes(&world, 0, 0), [true], "it has passed on a masked copy");
+}
+
+#[test]
+#[should_panic(expected = "no false page is drawn")]
+fn a_copy_of_which_a_tenth_is_false_gets_no_receipt() {
+    let (world, lane) = crate::lanes::unused_lane(3);
+    let terms = &world.ledger.lane(lane).unwrap().terms;
+    for pages in (10..=100).step_by(10) {
+        let batch = world.committed(lane.sector, batch_at(lane.segment, 0, pages));
+        let lock = world.locked(lane, &[batch]).unwrap().lock;
+        let mut drawn = terms.first_challenge(0, batch.batch, &lock).into_iter();
+        let is_false = |leaf| proof::PageRoots::page_of(leaf).is_multiple_of(10);
+        assert!(drawn.any(|it| is_false(it.leaf)), "no false page is drawn");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has passed with a hole")]
+fn a_node_that_lacks_a_hundredth_of_its_replica_fails_every_window() {
+    let (mut world, _) = with_a_sector();
+    world.conduct[0] = Conduct::DropsLeaves(1);
+    world.windows(3);
+    assert_eq!(passes(&world, 0, 1), [false; 3], "it has passed with a hole");
+}
+
+#[test]
+#[should_panic(expected = "it has no verdicts")]
+fn a_node_that_is_always_just_late_is_judged_all_the_same() {
+    let (mut world, _) = with_a_sector();
+    world.conduct[0] = Conduct::JustLate;
+    world.windows(3);
+    assert!(!passes(&world, 0, 1).is_empty(), "it has no verdicts");
 }

@@ -183,3 +183,16 @@ fn one_node_gets_no_batch_kept_that_its_certificate_does_not_cover() {
         assert_eq!(kept(&world, lane), Some(0));
     }
 }
+
+#[test]
+#[should_panic(expected = "batches that may have receipts were dropped")]
+fn a_lane_keeps_what_its_only_honest_node_has_opened_however_long_that_is_away() {
+    let (mut world, lane) = stranded_lane(3);
+    let honest = world.holders(lane.sector)[2];
+    let (batches, lock) = (stored(lane, honest, (2, 2)), lock_of(&world, lane, 2));
+    (0..2).for_each(|seat| list(&mut world, lane, seat, (0, 0)));
+    world.slots(WINDOW_SLOTS);
+    _ = world.send(&treasury(), Action::CloseStranded(lane.sector));
+    _ = world.send(&key("node", honest), Action::ListLocked { batches, lock });
+    assert_eq!(kept(&world, lane), Some(2), "batches that may have receipts were dropped");
+}

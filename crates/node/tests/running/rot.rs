@@ -275,7 +275,20 @@ async fn a_spare_pad_that_is_torn_or_missing_is_made_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rotten_pad_costs_no_opening_although_every_pad_masks_a_full_segment() {
-    let rig = Rig::start().await;
+    lose_the_pads_of_full_segments(Rig::start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the pad's rot cost an opening")]
+async fn nor_does_it_on_a_disk_that_is_nearly_full() {
+    let mut rig = Rig::start().await;
+    rig.stop_and_wait(0).await;
+    rig.nodes[0].config.capacity_bytes = (4 * PADS as usize * SEGMENT_BYTES) as u64;
+    rig.restart(0).await;
+    lose_the_pads_of_full_segments(rig).await;
+}
+
+async fn lose_the_pads_of_full_segments(rig: Rig) {
     let mut batches = Vec::new();
     for segment in 0..PADS {
         until(async || rig.mask(0, full_batch(segment)).await.map(|it| batches.push(it)).is_ok())

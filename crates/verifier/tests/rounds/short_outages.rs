@@ -65,6 +65,20 @@ fn an_outage_at_any_point_of_a_first_challenge_is_no_miss() {
     }
 }
 
+/// The judge excuses only nodes that are believed present, and no slot meets this outage. So it rests
+/// on the first challenge's own check of the roll calls.
+#[test]
+fn a_first_challenge_that_no_roll_call_bears_out_blames_not_even_a_node_that_was_absent() {
+    let mut world = World::settled();
+    world.believed_present = false;
+    world.run_to_a_beacon();
+    world.run(100);
+    world.outage = world.now..world.now + 800;
+    let round = world.open_round(false);
+    world.run(2000);
+    assert_eq!(world.judgement(0, round), Ok(vec![(NodeId(0), Miss::Unheard)]));
+}
+
 /// The next test is the same to the verifiers. See `journal/checking-the-limits.md`.
 #[test]
 #[should_panic(expected = "honest nodes lose their pass")]

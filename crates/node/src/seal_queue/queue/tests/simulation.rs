@@ -311,3 +311,24 @@ fn repairs_get_a_share_of_a_node_that_is_offered_too_much() {
         assert!(share > 0.25 && tally.sealed > 0 && tally.late == 0, "{processor:?}: {tally:?}");
     }
 }
+
+/// See `journal/bug-weakened-tests-of-nodes.md`.
+#[test]
+#[should_panic(expected = "it refuses what its cores could seal")]
+fn a_node_without_avx_512_seals_most_of_what_its_cores_can_too() {
+    for processor in [1.0, 2.0, 4.0].into_iter().flat_map(processors) {
+        let node = Node::new(processor);
+        let least = 30.0 * node.ceiling() * if node.lone_s < 7.0 { 0.85 } else { 0.7 };
+        let tally = node.run(30, |node| node.offer(4, Duration::ZERO));
+        assert!(tally.sealed as f64 > least, "it refuses what its cores could seal");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has sealed late")]
+fn a_segment_is_in_time_although_other_programs_take_nearly_all_of_the_cores() {
+    let mut node = Node::new(processors(1.0)[0]);
+    node.step();
+    node.offer(1, Duration::ZERO);
+    assert_eq!(node.run(1, |node| node.slowdown = 20.0).late, 0, "it has sealed late");
+}
