@@ -626,3 +626,21 @@ fn the_treasury_evicts_only_a_dead_node_which_goes_once_its_collateral_is_settle
         world.rejects(&treasury(), evict(dead), Rejection::NotFound);
     }
 }
+
+#[test]
+#[should_panic(expected = "it has forfeited a copy that it had")]
+fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away() {
+    let mut world = World::new(4, 4);
+    world.top_up_pads();
+    let sector = world.open_for(7);
+    world.grow(sector, SECTOR_SEGMENTS);
+    let holders = world.holders(sector);
+    holders.iter().for_each(|&node| world.conduct[node as usize] = Conduct::Dead);
+    world.windows(9);
+    world.conduct.fill(Conduct::Honest);
+    world.redeem_all(holders[0], Finding::Sound);
+    assert!(
+        world.node(holders[0]).collateral >= STAKE - fee(),
+        "it has forfeited a copy that it had"
+    );
+}

@@ -312,6 +312,18 @@ fn repairs_get_a_share_of_a_node_that_is_offered_too_much() {
     }
 }
 
+#[test]
+fn repairs_get_under_half_of_a_node_that_is_offered_too_much() {
+    // The slowest has no slack to spare while its lanes are full.
+    for processor in [1.0, 4.0].into_iter().flat_map(processors).filter(|it| it.1 < 7.0) {
+        let tally = Node::new(processor).run(30, |node| {
+            node.flood();
+            node.offer(4, Duration::ZERO);
+        });
+        assert!(tally.repaired < tally.sealed, "repairs get over half: {processor:?}, {tally:?}");
+    }
+}
+
 /// See `journal/bug-weakened-tests-of-nodes.md`.
 #[test]
 #[should_panic(expected = "it refuses what its cores could seal")]
