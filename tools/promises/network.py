@@ -737,7 +737,7 @@ class Net:
     def pages(self, prefix, query, markers, **how):
         """The entries of a whole listing under BUCKET/PREFIX, or None, and whether it was marked as incomplete."""
         (bucket, prefix), entries, marked = prefix.split("/", 1), [], False
-        while (reply := self.call("GET", bucket, query | {"prefix": prefix}, **how)).status == 200 and not reply.cut:
+        while (reply := self.call("GET", bucket, query | {"prefix": prefix}, {"x-lanternvault-unread-sectors": "allow"}, **how)).status == 200 and not reply.cut:
             page, marked = xml(reply.body), marked or "x-lanternvault-unread-sectors" in reply.headers
             entries += [(f"{bucket}/{entry.findtext('Key')}", entry) for entry in page if entry.tag in ("Contents", "Version", "DeleteMarker")]
             if page.findtext("IsTruncated") != "true":

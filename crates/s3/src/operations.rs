@@ -10,6 +10,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use super::acl::{self, Acl};
 use super::delete::Target;
+use super::request::Sent;
 use super::visit::{Caller, authority};
 use super::{Api, body, cors, encryption, fixed, list, locks, tags};
 
@@ -18,6 +19,7 @@ type Reply<T> = S3Result<S3Response<T>>;
 #[async_trait::async_trait]
 impl S3 for Api {
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
+        self.check_whole_or_heeded(Sent::of(&request.extensions)?)?;
         Ok(S3Response::new(self.buckets(Caller::of(&request.extensions)?, request.input).await?))
     }
 
@@ -263,7 +265,8 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let mut page = self.objects(bucket.clone(), request.input, &request.headers).await?;
+        let sent = Sent::of(&request.extensions)?;
+        let mut page = self.objects(bucket.clone(), request.input, sent).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
         Ok(S3Response::new(page))
@@ -281,7 +284,8 @@ impl S3 for Api {
             // Meanwhile the key may have been revoked, or a gap may have opened.
             self.bucket(&request, &request.input.bucket).await?;
         }
-        let mut page = self.objects_v2(bucket.clone(), request.input, &request.headers).await?;
+        let sent = Sent::of(&request.extensions)?;
+        let mut page = self.objects_v2(bucket.clone(), request.input, sent).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(caller, &mut page.contents);
         Ok(S3Response::new(page))
@@ -292,6 +296,7 @@ impl S3 for Api {
         request: S3Request<ListObjectVersionsInput>,
     ) -> Reply<ListObjectVersionsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.check_whole_or_heeded(Sent::of(&request.extensions)?)?;
         self.versions(bucket, request.input).await.map(S3Response::new)
     }
 

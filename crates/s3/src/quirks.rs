@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Request, Version};
+use protocol::UNREAD_SECTORS_HEADER;
 use rustix::fs::FileType;
 use s3s::HttpResponse;
 use s3s::dto::StreamingBlob;
 
 use super::headers::text;
-use super::request::parameter;
+use super::request::{Sent, parameter};
 
 const MODE: &str = "x-amz-meta-mode";
 /// mc tries ten times, so its listing outlasts two minutes of refusals.
@@ -65,10 +66,11 @@ pub(crate) fn overlooks_a_break(headers: &HeaderMap) -> bool {
     agent(headers).starts_with("aws-cli/2")
 }
 
-/// Whether the client is our own command, which heeds the header that counts unread sectors. Up to
-/// release 0.2.0 it gave no name, and every stock client gives one.
-pub(crate) fn heeds_unread_sectors(headers: &HeaderMap) -> bool {
-    ["", client::s3::USER_AGENT].contains(&agent(headers))
+/// Whether the client asks for a listing even if that lacks files. Up to release 0.2.0 our own command
+/// did not ask, but it alone gave no name and signed in the query. s3cmd gives no name either.
+pub(crate) fn heeds_unread_sectors(Sent { uri, headers, .. }: &Sent) -> bool {
+    text(headers, UNREAD_SECTORS_HEADER) == Some(client::s3::ALLOW_UNREAD)
+        || (agent(headers).is_empty() && parameter(uri, "X-Amz-Signature").is_some())
 }
 
 /// Whether the client is rclone, which reads every mode as octal. s3fs writes them in decimal, as

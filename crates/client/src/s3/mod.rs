@@ -38,6 +38,8 @@ pub use self::upload::{Reached, Upload};
 
 /// It tells a gateway that the request is path-style, whatever its host.
 pub const USER_AGENT: &str = "lanternvault";
+/// A request with this in [`UNREAD_SECTORS_HEADER`] takes a listing that may lack files.
+pub const ALLOW_UNREAD: &str = "allow";
 /// The most headers in a request or an answer. A file's 8 KiB of metadata can make 682.
 pub const MAX_HEADERS: usize = 1024;
 const REGION: &str = "us-east-1";
@@ -138,7 +140,7 @@ impl S3 {
     }
 
     async fn begin_look_up(&self, url: Url) -> Result<Response, S3Error> {
-        let mut request = self.http.get(url);
+        let mut request = self.http.get(url).header(UNREAD_SECTORS_HEADER, ALLOW_UNREAD);
         if self.awaits_writes {
             request = request.header(AWAIT_WRITES_HEADER, "true");
         }
