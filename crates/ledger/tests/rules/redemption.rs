@@ -636,7 +636,8 @@ fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_
     world.grow(sector, SECTOR_SEGMENTS);
     let holders = world.holders(sector);
     holders.iter().for_each(|&node| world.conduct[node as usize] = Conduct::Dead);
-    world.windows(9);
+    world.windows(profile().open_windows + 7 + 1);
+    assert_eq!(world.status().sectors, 0, "the term has not ended");
     world.conduct.fill(Conduct::Honest);
     world.redeem_all(holders[0], Finding::Sound);
     assert!(
