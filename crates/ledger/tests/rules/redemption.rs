@@ -645,3 +645,14 @@ fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_
         "it has forfeited a copy that it had"
     );
 }
+
+#[test]
+#[should_panic(expected = "it has forfeited a copy that it had")]
+fn nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy() {
+    const TERM: u32 = 25;
+    let (mut world, copies) = back_with_many_copies(TERM);
+    (0..TERM).for_each(|_| redeem_slowly(&mut world, Finding::Sound));
+    assert_eq!(world.status().sectors, 0, "the term has not ended");
+    let kept = world.node(0).collateral;
+    assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
+}
