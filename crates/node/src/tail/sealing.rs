@@ -276,6 +276,19 @@ fn time_to_wait(profile: &Profile, left: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::seal_queue::{Entry, Machine, Queue, Sample};
+
+    /// The timings of the tests' networks and of `quick`.
+    fn short_windows() -> [Profile; 4] {
+        [(200, 1000, 10), (250, 1000, 8), (500, 1000, 10), (500, 2000, 12)].map(
+            |(slot_ms, deadline_ms, window_slots)| Profile {
+                slot_ms,
+                deadline_ms,
+                window_slots,
+                ..Profile::rig()
+            },
+        )
+    }
 
     #[test]
     fn a_segment_that_waits_keeps_its_reserve_even_if_every_open_slot_is_settled_at_once() {
@@ -290,10 +303,7 @@ mod tests {
     /// A quarter of a window after the open slots is all that the ledger leaves for the seal itself.
     #[test]
     fn a_segment_spends_none_of_its_time_to_commit_on_waiting_however_short_the_windows() {
-        for (slot_ms, deadline_ms, window_slots) in
-            [(200, 1000, 10), (250, 1000, 8), (500, 1000, 10), (500, 2000, 12)]
-        {
-            let profile = Profile { slot_ms, deadline_ms, window_slots, ..Profile::rig() };
+        for profile @ Profile { slot_ms, window_slots, .. } in short_windows() {
             for left in (0..=window_slots).map(|slots| profile.slot() * slots) {
                 let after_a_stall = left.saturating_sub(profile.slot() * profile.slots_ahead());
                 let spare = after_a_stall.saturating_sub(profile.sealing_time());
@@ -301,5 +311,43 @@ mod tests {
                 assert!(wait <= spare, "{wait:?} of {left:?}, in slots of {slot_ms} ms");
             }
         }
+    }
+
+    /// The ledger allows about three times as long on these profiles, but the rest is for the commit.
+    #[test]
+    fn one_segment_or_a_whole_ration_is_sealed_within_a_quarter_of_a_short_window() {
+        for profile in short_windows() {
+            for (lone_parts, most) in [(2, 1), (5, 1), (5, 200), (20, 3), (20, 200)] {
+                let took = time_to_seal(&profile, profile.sealing_time() / lone_parts, most);
+                assert!(took <= profile.sealing_time(), "{took:?} for {most} on {profile:?}");
+            }
+        }
+    }
+
+    /// How long one core takes, on virtual time, over as many segments as it may owe.
+    fn time_to_seal(profile: &Profile, lone: Duration, most: usize) -> Duration {
+        let cost = |segments| seal::wait_at_widths(seal::IFMA_WAITS, segments);
+        let machine = Machine { cores: 1.0.try_into().unwrap(), lanes: 16, cost };
+        let (mut queue, seal, queued) =
+            (Queue::new(machine, profile), profile.seal, Instant::now());
+        queue.record(
+            Sample { segments: 1, steps: seal.steps(), cpu: lone, wall: Some(lone) },
+            queued,
+        );
+        let slots_left = profile.window_slots.min(profile.slots_ahead() + profile.sealing_slots());
+        let deadline = Some(queued + profile.slot() * (slots_left - COMMIT_SLOTS));
+        let ripe = queued + time_to_wait(profile, profile.slot() * slots_left);
+        let (mut owed, mut now) = (queue.ration(&seal, most), queued);
+        assert!(owed > 0, "it takes nothing on");
+        (0..owed).for_each(|_| queue.add(Entry { seal, queued, deadline, ripe, work: () }));
+        while owed > 0 {
+            let Some((id, batch)) = queue.start(now) else {
+                now += Duration::from_millis(1);
+                continue;
+            };
+            (owed, now) = (owed - batch.len(), now + queue.cpu_time(&seal, batch.len()));
+            queue.finish(id);
+        }
+        now - queued
     }
 }
