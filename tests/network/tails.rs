@@ -84,7 +84,7 @@ impl File {
 }
 
 /// The network under the gateway's key, which owns every sector.
-fn owner(rig: &Rig) -> Network {
+pub(crate) fn owner(rig: &Rig) -> Network {
     let config: gateway::Config = rig.gateways()[0].config();
     let key = daemon::load_key(&config.key_file).unwrap();
     Network::open(&rig.path("devnet/network.json"), &key).unwrap()
