@@ -313,23 +313,34 @@ async fn a_last_holder_serves_the_tail_on_its_old_first_disk_once_that_is_attach
 #[tokio::test]
 async fn a_node_whose_folder_is_the_mount_point_does_not_start_without_its_disk() {
     let (rig, node) = three_nodes().await;
+    assert_needs_its_disk(&rig, &node, "node", "table-1").await;
+}
+
+/// It would acknowledge parts there, which are out of reach once the disk is mounted.
+#[tokio::test]
+async fn a_gateway_does_not_start_on_its_bare_mount_point_either() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    assert_needs_its_disk(&rig, &rig.gateways()[0], "gateway", "spool").await;
+}
+
+async fn assert_needs_its_disk(rig: &Rig, member: &Process, role: &str, first_file: &str) {
     // A link to another file system stands in for a mount, which would need root.
     let device = |path: &Path| path.metadata().unwrap().dev();
     let others = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new);
-    let other = others.into_iter().find(|it| device(it) != device(&node.dir)).unwrap();
+    let other = others.into_iter().find(|it| device(it) != device(&member.dir)).unwrap();
     let disk = tempfile::tempdir_in(other).unwrap();
-    node.kill().await;
-    fs::rename(&node.data_dir, rig.path("old")).unwrap();
-    symlink(&disk, &node.data_dir).unwrap();
-    node.restart().await;
-    wait_for("the disk to be used", async || disk.path().join("table-1").exists()).await;
-    node.kill().await;
-    fs::remove_file(&node.data_dir).unwrap();
-    fs::create_dir(&node.data_dir).unwrap();
+    member.kill().await;
+    fs::rename(&member.data_dir, rig.path("old")).unwrap();
+    symlink(&disk, &member.data_dir).unwrap();
+    member.restart().await;
+    wait_for("the disk to be used", async || disk.path().join(first_file).exists()).await;
+    member.kill().await;
+    fs::remove_file(&member.data_dir).unwrap();
+    fs::create_dir(&member.data_dir).unwrap();
 
     let mut start = tokio::process::Command::new(rig::binary());
-    start.args(["node", "run", "--config", &node.file("config.toml")]).kill_on_drop(true);
-    let is_used = async || fs::read_dir(&node.data_dir).unwrap().count() > 0;
+    start.args([role, "run", "--config", &member.file("config.toml")]).kill_on_drop(true);
+    let is_used = async || fs::read_dir(&member.data_dir).unwrap().count() > 0;
     tokio::select! {
         ran = Ran::of(&mut start) => ran.fails_with("no disk is mounted at"),
         () = wait_for("a start", is_used) => {}
