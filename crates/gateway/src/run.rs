@@ -79,6 +79,7 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
     if let Some(link) = config.postgres_link() {
         link.settings()?;
     }
+    config.check_data_dir_is_mounted()?;
     let _data_dir = DataDir::open(&config.data_dir, &format!("gateway {}", key.public()), network)?;
     if let Err(error) = daemon::raise_open_files_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -103,6 +104,7 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
             return Ok(());
         };
         tracing::warn!("starting again: {why}");
+        config.check_data_dir_is_mounted()?;
     }
 }
 

@@ -75,12 +75,12 @@ impl Config {
     /// Fails if `shared_dir` is unused only because its file system is not mounted.
     pub(crate) fn check_shared_dir_is_mounted(&self) -> Result<(), FileError> {
         let Some(folder) = &self.shared_dir else { return Ok(()) };
-        let mounts = Mounts::beside(&self.data_dir.join("shared"));
-        if !folder.join(OWNER_FILE).exists() {
-            mounts.check(folder)?;
-        }
-        mounts.note(folder);
-        Ok(())
+        check_mounted(folder, OWNER_FILE, &Mounts::beside(&self.data_dir.join("shared")))
+    }
+
+    /// The same for `data_dir`.
+    pub(crate) fn check_data_dir_is_mounted(&self) -> Result<(), FileError> {
+        check_mounted(&self.data_dir, "spool", &Mounts::beside(&self.key_file))
     }
 
     /// Whether `shared_dir` is this owner's, as it becomes if it is nobody's yet. A gateway deletes
@@ -92,6 +92,14 @@ impl Config {
     pub(crate) fn is_alone(&self) -> bool {
         self.shared_dir.is_none() && self.postgres.is_none()
     }
+}
+
+fn check_mounted(folder: &Path, sign_of_use: &str, mounts: &Mounts) -> Result<(), FileError> {
+    if !folder.join(sign_of_use).exists() {
+        mounts.check(folder)?;
+    }
+    mounts.note(folder);
+    Ok(())
 }
 
 /// It is written in place, so that a gateway can start on a full disk.
