@@ -11,6 +11,7 @@ use std::sync::LazyLock;
 use ledger::{Answers, Inspection, Ledger};
 use proof::SectorRoot;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use protocol::calls::question::{
     EndOfRepair, Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf, RepairsFor, WantedFrom,
 };
@@ -103,7 +104,7 @@ thread_local! {
 
 /// Besides, what a repair leaves behind when it ends before its commit stays a source: its node must
 /// keep it, and may offer each segment that no seat has. An offer that verifiers have read is listed.
-fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
+pub(crate) fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
     assert_no_copy_is_given_up_early(before, after);
     static KEYS: LazyLock<Vec<PublicKey>> =
         LazyLock::new(|| (0..NODES).map(|node| key("node", node).public()).collect());
@@ -151,7 +152,7 @@ impl History {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
-        world.watcher = Some(assert_no_source_is_forgotten);
+        world.watcher = Some(assert_no_copy_is_given_up_early);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         DECODED.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
@@ -356,5 +357,21 @@ proptest! {
                 assert_eq!(lost, Credits::ZERO, "in window {window}: {faults:?}");
             }
         }
+    }
+}
+
+/// The same histories in every run. `PROPTEST_RNG_SEED` and `PROPTEST_CASES` choose others.
+pub(crate) fn fixed_histories(cases: u32) -> ProptestConfig {
+    ProptestConfig { cases, rng_seed: RngSeed::Fixed(1), ..Default::default() }
+}
+
+proptest! {
+    #![proptest_config(fixed_histories(64))]
+
+    #[test]
+    fn no_history_forgets_a_source(steps in prop::collection::vec((0..47u8, any::<u32>(), any::<u32>()), 50..300)) {
+        let mut history = History::on(Profile { max_pads: 16, ..profile() });
+        history.world.watcher = Some(assert_no_source_is_forgotten);
+        steps.into_iter().for_each(|step| history.step(step));
     }
 }

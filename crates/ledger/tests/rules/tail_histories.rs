@@ -11,7 +11,9 @@ use protocol::calls::question::{Fate, FateOf, LeaseOf, Locate};
 use protocol::calls::tails::{Tails, Uncertified};
 use protocol::*;
 
-use crate::histories::{History, NODES, SECTORS, Step};
+use crate::histories::{
+    History, NODES, SECTORS, Step, assert_no_source_is_forgotten, fixed_histories,
+};
 use crate::tail_world::{self, batch_at, sealed_root};
 use crate::world::{key, payer};
 
@@ -206,5 +208,16 @@ proptest! {
             history.check();
         }
         history.history.world.assert_no_faults_but(&[]);
+    }
+}
+
+proptest! {
+    #![proptest_config(fixed_histories(32))]
+
+    #[test]
+    fn no_history_of_tails_forgets_a_source(steps in steps(89)) {
+        let mut history = TailHistory::new();
+        history.history.world.watcher = Some(assert_no_source_is_forgotten);
+        steps.into_iter().for_each(|step| history.any_step(step));
     }
 }
