@@ -26,7 +26,7 @@ The job `rescue` saves their files again if a segment is lost, or if no replica 
 
 ## The tests
 
-`holders_with_empty_disks_refill_them_from_an_evicted_node` and `a_file_whose_holders_are_dead_is_saved_again_from_an_evicted_node`, in `tests/network/departed.rs`.
+`holders_with_empty_disks_refill_them_from_an_evicted_node` and the others in `tests/network/departed.rs`.
 
 ## The cost
 
@@ -39,7 +39,7 @@ Once verifiers have read it, the node is a leaving member again, and the sector 
 
 We first meant to take the node back as soon as it offered. But an operator can have any number of departed keys, and members that fall silent together look like an outage. For the same reason, only one such node of each operator offers for a sector at a time.
 
-The tests are `a_sector_is_rebuilt_from_a_node_that_had_left_which_then_leaves_again` and `a_file_whose_holders_are_dead_is_repaired_from_an_evicted_node`. The second replaces the test of the gateway's rescue, which is now needed only under rules 10 and for a node that does not offer, and has no test of its own.
+The tests are `a_sector_is_rebuilt_from_a_node_that_had_left_which_then_leaves_again` and `a_file_whose_holders_are_dead_is_repaired_from_an_evicted_node`. The gateway's rescue is now needed only under rules 10 and for a node that cannot offer. Its test is `the_gateway_saves_it_again_if_that_node_cannot_offer_its_copy`, which cuts that node off from the verifiers.
 
 It costs one more table on the ledger. A node with no stake can now make verifiers try four reads at a time, while some sector has a segment that nobody serves.
 

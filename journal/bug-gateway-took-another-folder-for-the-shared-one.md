@@ -15,4 +15,4 @@ Keeping the folder's id in the catalogue was rejected: an SQLite catalogue is in
 
 **The cost.** Gateways that share a catalogue read two small files four times a second.
 
-**What it does not cover.** A gateway with a new `data_dir` has no record of the mount, and a bind mount within one file system is not seen as a mount. Such a gateway is kept out only if another is running.
+**What it does not cover.** A gateway with a new `data_dir` has no record of the mount, and is kept out only if another is running.

@@ -14,4 +14,6 @@ Overtime only puts the forfeit off. A copy that does not arrive then is forfeite
 **The cost.** The ledger has one more table. A node that stalls can keep its 16 places in the verifiers' backlog for longer, and its successors wait for the forfeit. If the term ends first, the owner gets it instead.
 
 **What remains.** An honest node still forfeits a copy whose term ends in overtime, or while none of the sector's replicas passes. The ledger cannot tell the second from a loss without keeping the sector after its term.
-Neither has a test that is expected to fail yet. In our first try all three holders went away together, and nothing was forfeited.
+We did not try that: a sector that outlives its term changes refunds, deletion and what `Locate` answers, and there was no time to test it.
+Both have a test that is expected to fail: `nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy` and `a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away`.
+The second at first showed no forfeit, because it stopped a window before the term ended.

@@ -76,7 +76,7 @@ for every replica. With four hours a month it is 1% each time. The ledger does n
 
 ## Where an honest node can still lose more
 
-- Verifiers do not finish within the two weeks. At 200 Mbit/s a node of 8 TB needs 7.5 days, so it must be back within six, and one of 12 TB within two.
+- Verifiers do not finish within the two weeks. At 200 Mbit/s a node of 8 TB needs 7.5 days, so it must be back within six, and one of 12 TB within two. Rules 11 [put that forfeit off](bug-returning-node-ran-out-of-time.md).
 - Verifiers find a replica unreadable before the node has reported it, and it is replaced before they have read it again.
 - A sector's term ends while none of its three replicas is passing. The ledger cannot tell that from loss.
 - It has repairs that are not decoded yet. What was withheld for those goes to the treasury when they are replaced, as before.
