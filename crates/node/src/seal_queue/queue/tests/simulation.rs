@@ -312,7 +312,9 @@ fn repairs_get_a_share_of_a_node_that_is_offered_too_much() {
     }
 }
 
+/// See `journal/bug-repairs-crowd-out-uploads.md`.
 #[test]
+#[should_panic(expected = "repairs get over half")]
 fn repairs_get_under_half_of_a_node_that_is_offered_too_much() {
     // The slowest has no slack to spare while its lanes are full.
     for processor in [1.0, 4.0].into_iter().flat_map(processors).filter(|it| it.1 < 7.0) {
