@@ -74,18 +74,20 @@ async fn the_gateway_saves_it_again_if_that_node_cannot_offer_its_copy() {
     let (rig, bytes, nodes) = evict_one().await;
     let (cable, owner) = (Cable::default(), owner(&rig));
     let network_file = network_file_through(&cable, &rig).await;
+    let config: node::Config = nodes[0].config();
     nodes[0].write_config(&node::Config { network_file, ..nodes[0].config() });
     // With one holder dead the copy is on standby, and is not yet wanted.
     nodes[1].kill().await;
     nodes[0].restart().await;
-    let address = nodes[0].config::<node::Config>().listen.to_string();
-    let peer = Peer { key: nodes[0].id, address };
+    let peer = Peer { key: nodes[0].id, address: config.listen.to_string() };
     let is_on_standby = async || {
         let listed = owner.client().call(&peer, &ListStandby, PATIENCE).await;
         matches!(listed, Ok(Ok(sectors)) if !sectors.0.is_empty())
     };
     wait_for("a copy on standby", is_on_standby).await;
     cable.cut();
+    // New nodes copy this file, and must not be put on the cable.
+    nodes[0].write_config(&config);
     for holder in &nodes[2..] {
         holder.kill().await;
     }
