@@ -15,4 +15,5 @@ A new disk in the same place is accepted. Recording the device's identity was re
 
 **A folder that is bound from the same file system.** An independent tester, a model, found that such a mount was never recorded, since it has its parent's device. When it was unmounted, a running node signed for uploads in the folder underneath, and they were hidden once the mount was back.
 A mount point now also counts if its inode differs from the one that its parent lists. So a bare one that a service manager binds onto itself still does not.
-The test is `a_bare_mount_point_is_told_from_a_folder_of_the_same_file_system_that_was_bound_there`. It costs nothing that we know of.
+The test is `a_bare_mount_point_is_told_from_a_folder_of_the_same_file_system_that_was_bound_there`. It costs nothing that we know of. In the tester's script the put now gets 503.
+The node still makes a few folders and notes of its own on the bare mount point, but no batch and no table.

@@ -326,7 +326,7 @@ fn repairs_get_under_half_of_a_node_that_is_offered_too_much() {
     }
 }
 
-/// See `journal/bug-weakened-tests-of-nodes.md`.
+/// See `journal/bug-repairs-crowd-out-uploads.md`.
 #[test]
 #[should_panic(expected = "it refuses what its cores could seal")]
 fn a_node_without_avx_512_seals_most_of_what_its_cores_can_too() {
