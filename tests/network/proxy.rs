@@ -1,15 +1,32 @@
 //! nginx before the gateways, with the configuration in `deploy/`.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
 
 use rig::{Ran, free_address, wait_for};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
 
 use crate::damage::three_nodes;
 use crate::s3::python;
 use crate::tls;
 
 const NAME: &str = "s3.example.org";
+
+async fn start_nginx(folder: &Path, site: &str, address: SocketAddr) -> Child {
+    let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
+    let main =
+        "daemon off; master_process off; pid nginx.pid; error_log stderr; user root; events {}";
+    let config = folder.join("nginx.conf");
+    fs::write(&config, format!("{main} http {{ access_log off; {paths} {site} }}")).unwrap();
+    let mut nginx = Command::new("nginx");
+    nginx.args(["-e", "stderr", "-p"]).arg(folder).arg("-c").arg(config);
+    let running = nginx.kill_on_drop(true).spawn().unwrap();
+    wait_for("nginx", async || TcpStream::connect(address).await.is_ok()).await;
+    running
+}
 
 #[tokio::test]
 async fn nginx_sends_no_write_twice_and_passes_all_that_a_file_can_have() {
@@ -29,16 +46,7 @@ async fn nginx_sends_no_write_twice_and_passes_all_that_a_file_can_have() {
         .replace("/etc/lanternvault/privkey.pem", &key);
     tokio::spawn(async move { while failing.accept().await.is_ok() {} });
 
-    let paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let paths = paths.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-    let main =
-        "daemon off; master_process off; pid nginx.pid; error_log stderr; user root; events {}";
-    let config = rig.path("nginx.conf");
-    fs::write(&config, format!("{main} http {{ access_log off; {paths} {site} }}")).unwrap();
-    let mut nginx = rig.command("nginx");
-    nginx.args(["-e", "stderr", "-p"]).arg(rig.path("")).arg("-c").arg(config);
-    let _running = nginx.kill_on_drop(true).spawn().unwrap();
-    wait_for("nginx", async || TcpStream::connect(address).await.is_ok()).await;
+    let _running = start_nginx(&rig.path(""), &site, address).await;
 
     let mut python = python(&rig);
     python.env("AWS_ENDPOINT_URL", format!("https://{address}"));

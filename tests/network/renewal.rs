@@ -14,15 +14,20 @@ use crate::damage::three_nodes;
 
 const RENEW: [&str; 2] = ["renew", "s3://lab/file"];
 
-/// A valid receipt for a file of zeros, under the name, size and checksum of `genuine`.
-async fn hollow_copy(rig: &Rig, genuine: &Receipt, version: u64) -> Receipt {
+/// What a gateway saves with, under a key of its own.
+async fn start_archive(rig: &Rig) -> (Archive, daemon::Jobs) {
     let mut registry = Registry::default();
     let mut jobs = daemon::Jobs::new(&mut registry);
     let network = Payer::new(rig).await.network;
     let archive = Archive::start(network, Default::default(), &mut registry, &mut jobs);
     archive.open_sectors(None, |_| async { true });
     wait_for("an open sector", async || archive.ready()).await;
+    (archive, jobs)
+}
 
+/// A valid receipt for a file of zeros, under the name, size and checksum of `genuine`.
+async fn hollow_copy(rig: &Rig, genuine: &Receipt, version: u64) -> Receipt {
+    let (archive, _jobs) = start_archive(rig).await;
     let entry = &genuine.claim.entry;
     let label = Label { version, ..entry.label.clone() };
     let mut writer = archive.writer(&label.tenant, entry.size_bytes()).unwrap();
