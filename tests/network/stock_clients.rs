@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use tokio::process::Command;
 
 use crate::damage::three_nodes;
 use crate::gateway_faults::{halt_ledger, s3api};
@@ -16,6 +17,8 @@ const FOLDER: [(&str, usize); 4] =
     [("empty", 0), ("small", 1), ("deep/er/100% ü+&?#.dat", 5000), ("large", 1_300_001)];
 /// Each client has its own way to be told of a root.
 const ROOT_VARIABLES: [&str; 3] = ["AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"];
+/// s5cmd uses up two retries within 3 s.
+const S5CMD_RETRIES: Duration = Duration::from_secs(8);
 
 /// Clients sign and frame their bodies in other ways over TLS, so each script runs twice.
 async fn try_out(client: &str) {
@@ -122,27 +125,51 @@ async fn begin_catching_up(rig: &Rig) -> Vec<Process> {
     paused
 }
 
-async fn assert_s5cmd_fails_to_sync(rig: &Rig) {
+/// As installed it tries eleven times, which takes ten minutes and ends in the same way.
+fn s5cmd_sync(rig: &Rig, retries: u32) -> Command {
     let mut s5cmd = rig.command("s5cmd");
     s5cmd.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE").env_remove("AWS_CA_BUNDLE");
-    s5cmd.args(["--retry-count=0", "--endpoint-url", &rig.s3_endpoint(0)]);
-    let synced = Ran::of(s5cmd.args(["sync", "--delete", "s3://lab/*", "folder/"])).await;
+    s5cmd.args([&format!("--retry-count={retries}"), "--endpoint-url", &rig.s3_endpoint(0)]);
+    s5cmd.args(["sync", "--delete", "s3://lab/*", "folder/"]).kill_on_drop(true);
+    s5cmd
+}
+
+async fn assert_s5cmd_fails_to_sync(rig: &Rig, mut s5cmd: Command) {
+    let synced = Ran::of(&mut s5cmd).await;
     assert!(rig.path("folder/file").exists(), "the local file is deleted");
-    assert!(!synced.succeeded && synced.stderr.contains("catching up"), "{synced:?}");
+    assert!(!synced.succeeded, "{synced:?}");
+}
+
+#[tokio::test]
+async fn s5cmd_deletes_nothing_until_a_gateway_has_caught_up() {
+    let rig = with_the_gateway_down().await;
+    let (paused, mut s5cmd) = (begin_catching_up(&rig).await, s5cmd_sync(&rig, 2));
+    let (synced, was_kept) = tokio::join!(Ran::of(&mut s5cmd), async {
+        tokio::time::sleep(S5CMD_RETRIES).await;
+        let was_kept = rig.path("folder/file").exists();
+        paused.iter().for_each(Process::resume);
+        was_kept
+    });
+    assert!(was_kept, "the local file is deleted");
+    assert!(synced.succeeded && rig.path("folder/saved").exists(), "{synced:?}");
 }
 
 #[tokio::test]
 #[should_panic(expected = "the local file is deleted")]
 async fn s5cmd_deletes_nothing_after_a_refused_listing() {
-    let rig = with_the_gateway_down().await;
-    begin_catching_up(&rig).await;
-    assert_s5cmd_fails_to_sync(&rig).await;
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("folder")).unwrap();
+    fs::write(rig.path("folder/file"), "bytes").unwrap();
+    let mut s5cmd = s5cmd_sync(&rig, 0);
+    s5cmd.env("AWS_ACCESS_KEY_ID", "REVOKED");
+    assert_s5cmd_fails_to_sync(&rig, s5cmd).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the local file is deleted")]
 async fn s5cmd_deletes_nothing_while_the_gateway_is_down() {
-    assert_s5cmd_fails_to_sync(&with_the_gateway_down().await).await;
+    let rig = with_the_gateway_down().await;
+    assert_s5cmd_fails_to_sync(&rig, s5cmd_sync(&rig, 0)).await;
 }
 
 #[tokio::test]
