@@ -356,3 +356,18 @@ async fn put_outlasts_a_proxy_that_has_no_connection_left() {
     intercepted(&rig, &["put", "data", FOLDERS[0]], proxy).await.ok();
     assert!(!is_full.get() && rig.read("data/notes").await.unwrap() == "monday");
 }
+
+#[tokio::test]
+async fn audit_takes_back_the_deletion_of_a_version_that_the_gateway_still_lists() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let receipt = fs::read_dir(rig.path(FOLDERS[1])).unwrap().next().unwrap().unwrap().path();
+    let (mark, audit) = (receipt.with_extension("deleted"), ["audit", FOLDERS[0], KEEPING]);
+    fs::write(&mark, "").unwrap();
+    assert!(!intercepted(&rig, &audit, |_| Verdict::MarkIncomplete).await.succeeded);
+    assert!(mark.exists(), "a catalogue that may lack the deletion has overruled it");
+
+    wait_for("a clean audit", async || rig.cli(audit).await.succeeded).await;
+    assert!(!mark.exists(), "the audit has passed a file that a restore leaves out");
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert_eq!(read(&rig, "out/notes"), "monday");
+}

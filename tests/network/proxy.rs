@@ -4,7 +4,9 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
 
-use rig::{Ran, free_address, wait_for};
+use client::s3::{Credentials, S3};
+use rig::{BUCKET, Ran, free_address, wait_for};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 
@@ -59,4 +61,38 @@ async fn nginx_sends_no_write_twice_and_passes_all_that_a_file_can_have() {
     ]))
     .await
     .ok();
+}
+
+/// Gives every request that status.
+async fn start_stand_in(status: u16) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            _ = socket.read(&mut [0; 4096]).await;
+            let answer = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n");
+            _ = socket.write_all(answer.as_bytes()).await;
+        }
+    });
+    address
+}
+
+/// See `journal/bug-commands-failed-behind-nginx.md`.
+#[tokio::test]
+#[should_panic(expected = "it goes on using that gateway")]
+async fn nginx_leaves_out_a_gateway_that_refuses_everything() {
+    let (folder, address) = (tempfile::tempdir().unwrap(), free_address());
+    let without_tls = include_str!("../../deploy/nginx.conf")
+        .replace("10.0.0.1:9000", &start_stand_in(503).await.to_string())
+        .replace("10.0.0.2:9000", &start_stand_in(200).await.to_string())
+        .replace("listen 443 ssl", &format!("listen {address}"))
+        .replace("https://", "http://");
+    let site = Vec::from_iter(without_tls.lines().filter(|line| !line.contains("ssl_")));
+    let _running = start_nginx(folder.path(), &site.join("\n"), address).await;
+    let s3 = S3::new(&format!("http://{address}"), Credentials::new("key", "secret")).unwrap();
+    let mut refusals = 0;
+    for _ in 0..20 {
+        refusals += u32::from(s3.get(BUCKET, "file").await.is_err_and(|it| it.is_refusal()));
+    }
+    assert!(refusals <= 2, "it goes on using that gateway");
 }

@@ -1,16 +1,18 @@
 //! A gateway can have the network certify any bytes under any checksum, so a lab checks the bytes.
 
+use std::cell::Cell;
 use std::fs;
 
 use archive::Archive;
 use cheat::{Liar, Payer};
 use prometheus_client::registry::Registry;
-use protocol::{Label, Profile, Receipt};
-use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};
+use protocol::{Form, Label, Profile, Receipt};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
+use crate::interceptor::{Verdict, intercepted};
 
 const RENEW: [&str; 2] = ["renew", "s3://lab/file"];
 
@@ -99,4 +101,35 @@ async fn renew_keeps_a_receipt_that_reads_the_file_after_the_first_term() {
     wait_for("the first term to end", async || rig.status().await.window > first.ends()).await;
     rig.cli(["get", renewed["receipt"].as_str().unwrap(), "back"]).await.ok();
     assert!(fs::read(rig.path("back")).unwrap() == fs::read(rig.path("file")).unwrap());
+}
+
+/// A gateway saves a file again, under the same version, if its sector can give no sealed receipt.
+#[tokio::test]
+async fn wait_sealed_takes_a_new_copy_of_its_version_only_if_that_has_the_same_bytes() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(70_000));
+    fs::write(rig.path("file"), &bytes).unwrap();
+    let masked = rig.save("file", &bytes).await;
+    assert_eq!(masked.form(), Form::Masked);
+    let (archive, _jobs) = start_archive(&rig).await;
+    let document = |receipt: &Receipt| &*serde_json::to_string(receipt).unwrap().leak();
+    let wait_and_be_given = async |bytes: &[u8]| {
+        let label = masked.claim.entry.label.clone();
+        let mut writer = archive.writer(&label.tenant, bytes.len() as u64).unwrap();
+        writer.write(bytes).await.unwrap();
+        let copy = archive.save(label, Some(vec![writer.finish().unwrap()])).await.unwrap();
+        let (copy, shown) = (archive.sealed(copy).await.unwrap(), Cell::new(document(&masked)));
+        let gateway = |line: &str| {
+            if line.contains("receipt=sealed") {
+                shown.set(document(&copy));
+            }
+            if line.contains("receipt=") { Verdict::Serve(shown.get()) } else { Verdict::Carry }
+        };
+        let put = ["put", "file", "s3://lab/", "--wait-sealed", "--tenant=lab"];
+        let ran = intercepted(&rig, &put, gateway).await;
+        (ran, kept_receipts(&rig).contains(&document(&copy).into()))
+    };
+    let (ran, is_kept) = wait_and_be_given(&vec![0; bytes.len()]).await;
+    assert!(!ran.succeeded && !is_kept, "{ran:?}");
+    let (ran, is_kept) = wait_and_be_given(&bytes).await;
+    assert!(ran.succeeded && is_kept, "{ran:?}");
 }

@@ -10,6 +10,7 @@ use tokio::process::Command;
 
 use crate::damage::three_nodes;
 use crate::gateway_faults::{halt_ledger, s3api};
+use crate::s3::{config, python};
 use crate::tls;
 
 const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
@@ -17,6 +18,7 @@ const FOLDER: [(&str, usize); 4] =
     [("empty", 0), ("small", 1), ("deep/er/100% ü+&?#.dat", 5000), ("large", 1_300_001)];
 /// Each client has its own way to be told of a root.
 const ROOT_VARIABLES: [&str; 3] = ["AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"];
+const UNREAD: &str = "cannot be read yet";
 /// s5cmd uses up two retries within 3 s.
 const S5CMD_RETRIES: Duration = Duration::from_secs(8);
 
@@ -170,6 +172,59 @@ async fn s5cmd_deletes_nothing_after_a_refused_listing() {
 async fn s5cmd_deletes_nothing_while_the_gateway_is_down() {
     let rig = with_the_gateway_down().await;
     assert_s5cmd_fails_to_sync(&rig, s5cmd_sync(&rig, 0)).await;
+}
+
+/// Its operator allows stale answers, and the local file may be the last copy of one in that sector.
+async fn with_an_unread_sector() -> Rig {
+    let rig = with_the_gateway_down().await;
+    let gap = format!("INSERT INTO gaps VALUES (1000, 0, 1, 0, {})", i64::MAX);
+    gateway::run_sql(&config(&rig), &gap).unwrap();
+    let (gateway, serve_incomplete_after_s) = (&rig.gateways()[0], Some(0));
+    let stale = gateway::Config { read_only: true, serve_incomplete_after_s, ..config(&rig) };
+    gateway.write_config(&stale);
+    gateway.restart().await;
+    let s3 = rig.s3();
+    wait_for("a listing", async || s3.list(BUCKET, "").await.is_ok()).await;
+    assert!(s3.saw_incomplete());
+    rig
+}
+
+#[tokio::test]
+async fn s3cmd_and_s5cmd_delete_nothing_while_a_sector_is_unread() {
+    let rig = with_an_unread_sector().await;
+    let (host, log) = (rig.s3_endpoint(0).replace("http://", ""), rig.path("s3cmd.log"));
+    let mut s3cmd = rig.command("s3cmd");
+    s3cmd.args(["--config=/dev/null", "--no-ssl", "--host", &host, "--host-bucket", &host]);
+    s3cmd.args(["sync", "--delete-removed", "s3://lab/", "folder/"]);
+    let _retrying = s3cmd.stderr(fs::File::create(&log).unwrap()).kill_on_drop(true).spawn();
+    wait_for("a refusal", async || {
+        assert!(rig.path("folder/file").exists(), "s3cmd has deleted the local file");
+        fs::read_to_string(&log).unwrap().contains(UNREAD)
+    })
+    .await;
+
+    let waiting = tokio::time::timeout(S5CMD_RETRIES, Ran::of(&mut s5cmd_sync(&rig, 2))).await;
+    assert!(rig.path("folder/file").exists() && waiting.is_err(), "{waiting:?}");
+}
+
+#[tokio::test]
+async fn rclone_gets_no_short_list_of_versions_or_of_buckets() {
+    let rig = with_an_unread_sector().await;
+    for command in ["sync :s3:lab folder --s3-version-at=2100-01-01", "lsd :s3:"] {
+        let mut rclone = rig.command("rclone");
+        rclone.env_remove("AWS_CA_BUNDLE").args(command.split(' '));
+        rclone.args(["--config=/dev/null", "--retries=1", "--low-level-retries=1"]);
+        rclone.args(["--s3-provider=Other", "--s3-env-auth", "--s3-endpoint", &rig.s3_endpoint(0)]);
+        let ran = Ran::of(&mut rclone).await;
+        assert!(rig.path("folder/file").exists(), "rclone has deleted the local file");
+        assert!(!ran.succeeded && ran.stderr.contains(UNREAD), "{ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_short_listing_goes_to_whoever_asks_for_it_and_to_the_command_of_release_0_2() {
+    let rig = with_an_unread_sector().await;
+    Ran::of(python(&rig).args(["-m", "unittest", "short_listings"])).await.ok();
 }
 
 #[tokio::test]

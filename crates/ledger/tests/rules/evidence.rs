@@ -87,3 +87,16 @@ fn a_node_that_goes_unheard_once_in_every_window_goes_stale_while_its_replica_st
     world.windows(1);
     assert_eq!(replica_on(&world, sector, 1), Ok(()));
 }
+
+/// `audit` and `status` go by this. See `journal/old-answers.md`.
+#[test]
+#[should_panic(expected = "a lost replica counts as proven")]
+fn no_replica_counts_as_proven_a_slot_after_all_were_lost() {
+    let (mut world, sector) = proving();
+    world.conduct.fill(Conduct::Lacks(sector));
+    world.slot();
+    for keeper in world.ask(CustodyOf(sector)).unwrap().keepers {
+        let is_fresh = keeper.evidence.check(world.clock, &profile()).is_ok();
+        assert!(!(keeper.passing && is_fresh), "a lost replica counts as proven");
+    }
+}
