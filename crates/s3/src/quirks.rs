@@ -54,6 +54,13 @@ impl Heedless {
     }
 }
 
+/// Whether this may be a listing by s5cmd, which names only its SDK. Its `sync --delete` takes any
+/// failure for an empty folder, and it waits for an answer without end.
+pub(crate) fn takes_a_refusal_for_no_files<B>(request: &Request<B>) -> bool {
+    agent(request.headers()).starts_with("aws-sdk-go/")
+        && ["list-type", "prefix"].iter().any(|name| parameter(request.uri(), name).is_some())
+}
+
 /// Whether the client is the AWS SDK for C++, which pyarrow uses. That gives up after 3 s of less than
 /// a byte a second.
 pub(crate) fn is_impatient(headers: &HeaderMap) -> bool {

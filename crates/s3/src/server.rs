@@ -66,6 +66,7 @@ const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
 /// which a proxy takes for a failure of the gateway.
 const LINGER: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
+const LISTING_PAUSE: Duration = Duration::from_secs(1);
 
 type Admitted<'a> = (&'a (Api, S3Service), Option<Pass>, Option<LeaseQuestion<'a>>);
 type Labels = [(&'static str, String); 2];
@@ -275,6 +276,13 @@ impl Server {
         Ok((open, pass, Some(question)))
     }
 
+    /// Whether nothing is known that would make us refuse every listing.
+    async fn can_list(&self) -> bool {
+        self.admit(false, true).await.is_ok_and(|((api, _), ..)| {
+            api.store.roster.now().is_ok() && api.store.reads.incomplete().is_none()
+        })
+    }
+
     async fn route(&self, mut request: Request<Body>) -> S3Result<HttpResponse> {
         if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
             return Ok(lab_page::frame());
@@ -284,6 +292,11 @@ impl Server {
             let holdup = self.open.get().and_then(|(api, _)| api.store.writes.holdup());
             let answer = serde_json::json!({ "uploads_wait_for": holdup.map(|it| it.to_string()) });
             return Ok(with_status(StatusCode::OK, &format!("{answer}\n")));
+        }
+        if quirks::takes_a_refusal_for_no_files(&request) {
+            while !Box::pin(self.can_list()).await {
+                tokio::time::sleep(LISTING_PAUSE).await;
+            }
         }
         let asks_if_ready = request.uri().path() == READY_PATH;
         // A revocation needs no receipt, and a stolen key reads for as long as anyone can.
