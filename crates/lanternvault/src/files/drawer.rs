@@ -267,8 +267,11 @@ impl OwnDrawer {
 
     /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
     /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
-    pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
-        if shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown) {
+    /// If a gateway that is up to date still shows `own` itself, a mark of its deletion is wrong.
+    pub(super) fn follow(&self, own: &Own, shown: &Receipt, s3: &S3) -> Result<()> {
+        let is_later =
+            shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown);
+        if is_later || (own.is_back(shown) && !s3.saw_read_only() && !s3.saw_incomplete()) {
             let accept = if own.is_unchecked { Self::accept_unchecked } else { Self::accept };
             accept(self, shown, Some(own))?;
         }

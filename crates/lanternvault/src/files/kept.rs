@@ -77,9 +77,13 @@ impl Own {
         fs::read_to_string(self.path.with_extension(DELETING)).ok()?.parse().ok()
     }
 
-    /// Warns if the gateway shows the very version that the lab deleted.
+    /// Whether the gateway shows the very version that is marked as deleted.
+    pub(super) fn is_back(&self, shown: &Receipt) -> bool {
+        self.is_deleted && shown.claim.entry.label == self.receipt.claim.entry.label
+    }
+
     pub(super) fn warn_if_back(&self, shown: &Receipt) {
-        if self.is_deleted && shown.claim.entry == self.receipt.claim.entry {
+        if self.is_back(shown) {
             let file = Place::of(shown);
             note(format_args!("warning: you deleted {file}, and the gateway lists it again"));
         }

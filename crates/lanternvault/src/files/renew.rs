@@ -227,7 +227,7 @@ impl Listing {
         if let Some(own) =
             self.kept.files.get(&listed.key).filter(|_| self.damage_to(listed).is_none())
         {
-            self.drawer.follow(own, &shown)?;
+            self.drawer.follow(own, &shown, &self.s3)?;
         }
         Ok(shown)
     }

@@ -245,7 +245,7 @@ impl Auditor {
         let contents = self.check_contents(kept.as_ref().map(|own| &own.receipt), &receipt).await;
         let contents = contents.and_then(|it| self.drawer.check_tenant(&receipt).map(|()| it));
         if let Some(own) = kept.as_ref().filter(|_| may_follow && contents.is_ok())
-            && let Err(error) = self.drawer.follow(own, &receipt)
+            && let Err(error) = self.drawer.follow(own, &receipt, &self.s3)
         {
             note(format_args!("warning: {file} has a new receipt: {}", one_line(&error)));
         }
