@@ -50,6 +50,8 @@ const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was s
                             that check, name no genesis and pass --network-key";
 const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three replicas are proven, so \
                          it needs the network's genesis: pass --network. Nothing was sent";
+const OTHER_COPY: &str =
+    "the gateway saved it again, and that copy does not have the file's bytes: `put` it again";
 const CHANGED: &str = "it has changed since it was saved: `put` it again";
 const REPLACED: &str = "its name may no longer have the version that was sealed: `put` it again";
 const NOT_KEPT: &str = "a file was sealed, but is no longer kept: `audit` says which";
@@ -296,11 +298,15 @@ impl Putting {
         if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
             // The wait may be long, and may fail.
             accept(&self.drawer, &receipt, own).await?;
-            let safe = self.until_safe(upkeep, receipt).await;
-            receipt = safe.context("it is saved, but not shown sealed on three proven replicas")?;
-            if Stamp::of(&file.path)? != stamp {
+            let safe = self.until_safe(upkeep, receipt.clone()).await;
+            let safe =
+                safe.context("it is saved, but not shown sealed on three proven replicas")?;
+            // A gateway saves a version again if its sector can give no sealed receipt.
+            let is_new_copy = likeness(&receipt, &safe) != Likeness::Same;
+            receipt = safe;
+            if is_new_copy || Stamp::of(&file.path)? != stamp {
                 let checked = check_file(receipt, &self.transfer.checker, &file.path).await;
-                receipt = checked.context(CHANGED)?;
+                receipt = checked.context(if is_new_copy { OTHER_COPY } else { CHANGED })?;
             }
             let (footprint, fingerprint) = (Footprint::of(&receipt), fingerprint(&receipt)?);
             let sealed = Sealed { footprint, fingerprint };
@@ -384,7 +390,7 @@ impl Putting {
         let _checking = self.checks.take(sealed.claim.entry.size_bytes()).await;
         self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
         ensure!(
-            sealed.claim.entry == masked.claim.entry && likeness(masked, &sealed) == Likeness::Same,
+            sealed.claim.entry.label == masked.claim.entry.label,
             "the sealed receipt is for another version, so the file may have been overwritten"
         );
         ensure!(sealed.form() == Form::Sealed, "the gateway gave a receipt for masked replicas");
