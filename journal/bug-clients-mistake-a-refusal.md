@@ -18,8 +18,18 @@ We first concluded that samtools notices nothing, until it noticed a real gatewa
 
 **The cost.** `mc ls` takes two minutes to report a lasting refusal.
 
-**What is left** is beyond a gateway's reach: s5cmd after any failed listing, mc when no gateway answers or after a longer refusal, and samtools behind a proxy, which frames answers in its own way. These tests are expected to fail: `s5cmd_deletes_nothing_after_a_refused_listing`, `s5cmd_deletes_nothing_while_the_gateway_is_down` and `mc_mirror_fails_while_the_gateway_is_down`.
+**What is left** is beyond a gateway's reach: s5cmd and mc when no gateway answers or the key is refused, mc after a longer refusal, and samtools behind a proxy, which frames answers in its own way. These tests are expected to fail: `s5cmd_deletes_nothing_after_a_refused_listing`, `s5cmd_deletes_nothing_while_the_gateway_is_down` and `mc_mirror_fails_while_the_gateway_is_down`.
 
 ## A fix for s5cmd that did not work
 
-We gave a refused listing by s5cmd's SDK the code `AccessDenied`, and called the bug fixed. Our test passed only because it had `--retry-count=0`. An independent tester, a model, showed that after one retry s5cmd empties the folder whatever the code, even with `--exit-on-error`. It seems to stop only if the error comes before it has listed the local folder, which no gateway can ensure. So we took the false code out again, and the guide now says not to use that option.
+We gave a refused listing by s5cmd's SDK the code `AccessDenied`, and called the bug fixed. Our test passed only because it had `--retry-count=0`. An independent tester, a model, showed that after one retry s5cmd empties the folder whatever the code, even with `--exit-on-error`. As installed it emptied 12 of 12 folders, after about ten minutes of 503. It seems to stop only if the error comes before it has listed the local folder, which no gateway can ensure. So we took the false code out again.
+
+## Holding s5cmd's listing
+
+No error is safe, but s5cmd waits for an answer without end. So a listing by its SDK now waits while the gateway is catching up, cannot confirm its lease, cannot read its tenants or has an unread sector. In the last case the local files may be the only copies.
+
+**The tests** are `s5cmd_deletes_nothing_until_a_gateway_has_caught_up` and `s3cmd_and_s5cmd_delete_nothing_while_a_sector_is_unread`. They allow two retries in place of ten, so that they fail within seconds without the fix.
+
+**The cost.** s5cmd does not name itself, so every program that names only version 1 of the AWS SDK for Go waits in silence where it got 503. Behind a balancer that still uses an unready gateway, it waits there until the balancer's timeout, which is an hour in `deploy/nginx.conf`. Each of its listings also waits for one more question to the verifiers.
+
+**What is left.** s5cmd still empties the folder if it uses up its retries on a gateway that is down, on a proxy's timeouts, or on a 503 that concerns only some files. It does so at once if its key is refused. We could hold that listing too, but then a mistyped key would hang for ever with no message. So the guide still says not to use that option.

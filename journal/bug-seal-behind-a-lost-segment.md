@@ -13,3 +13,15 @@ Certifying segments beyond a placeholder was rejected, since it changes the ledg
 **Tested by** `a_file_behind_a_placeholder_is_saved_again_for_its_sealed_receipt`, in `objects`, on a stand-in for the ledger. It has not been run on real nodes.
 
 **The cost.** The gateway pays for the second copy. Requests at different gateways may each make one.
+
+## `put --wait-sealed` refused the new copy
+
+**Found by** a model that reread the fix. The command required the sealed receipt to have the same pieces as the masked one. So its wait ended with the false message that the file may have been overwritten.
+
+**The fix.** It requires the same name, version and metadata. If the pieces differ, it checks the new receipt against the local file before it keeps it.
+
+**The test** is `wait_sealed_takes_a_new_copy_of_its_version_only_if_that_has_the_same_bytes`. Its copies are sealed by real nodes, but the test makes them in the gateway's place.
+
+**The cost.** The file is read once more in that case.
+
+The wait still has no time limit while a repair could end it, as when no spare node has room. It says what it waits for, and fails once the file is lost or its term is over.

@@ -20,7 +20,7 @@ Ending the listing with a page that fails would not help a client that deletes a
 
 **The fix.** `ListObjects` gets 503 while a sector is unread, unless it comes from our own command, which heeds the header. The test is `a_listing_is_whole_or_refused_although_stale_answers_are_allowed`.
 
-**The cost.** Stock clients can no longer list or mount a bucket in that state. They can still read by name and list versions, and `lanternvault ls` and `get` work as before. Up to release 0.2.0 our command sent no `User-Agent`, so any client that sends none is taken for it.
+**The cost.** Stock clients can no longer list or mount a bucket in that state. They can still read by name, and `lanternvault ls` and `get` work as before. That fix [missed s3cmd, and two other listings](bug-s3cmd-got-a-short-listing.md).
 
 ## Every older name gave 503
 
