@@ -191,3 +191,27 @@ async fn deletions_at_one_shard_leave_the_receipts_of_a_namesake_at_another() {
         cmp out/file machines.toml"#;
     shell(home.path(), script).await.ok();
 }
+
+#[tokio::test]
+async fn a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old() {
+    let home = tempfile::tempdir().unwrap();
+    let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
+    lay_out(home.path(), "localhost", &shards.concat()).await;
+    let script = r#"
+        trap 'kill $(cat net/*/pid)' EXIT
+        at() ( . net/shards/$1/env; shift; lanternvault "$@" --receipts kept --tenant lab )
+        sh net/hosts/localhost.sh
+        lanternvault layout open machines.toml --dir net
+        for shard in old new; do echo $shard > file; at $shard put file s3://lab/; done
+        at new put file s3://lab/stays
+        at new rm s3://lab/file
+        at new get kept/lab unsure && echo "the restore has passed"
+        at new audit s3://lab --accept-deletions || :
+        at new get kept/lab out
+        echo restored: $(ls unsure) $(ls out)"#;
+    let printed = shell(home.path(), script).await.ok();
+    assert!(
+        printed.ends_with("restored: stays stays") && !printed.contains("restore has passed"),
+        "{printed}"
+    );
+}

@@ -174,7 +174,8 @@ impl Collect {
             let tenant = drawer.confirm_tenant(s3, &self.place, files).await?;
             // A file that the lab still has is not one that its sync deleted.
             let is_deleted = |file: &mut Place| {
-                !copies.contains_key(&file.key) && kept.files[&file.key].is_of(tenant.as_ref())
+                !copies.contains_key(&file.key)
+                    && kept.files[&file.key].may_go_with(tenant.as_ref())
             };
             for file in missing.extract_if(.., is_deleted) {
                 drawer.note_deletion(&kept.files[&file.key])?;

@@ -12,6 +12,7 @@ use std::{fs, io};
 use anyhow::{Result, anyhow};
 use client::Checker;
 use client::s3::Credentials;
+use itertools::Itertools;
 use protocol::{DeletionId, Receipt, TenantId, VersionId};
 use walkdir::WalkDir;
 
@@ -34,6 +35,9 @@ pub(super) struct Own {
     pub(super) path: PathBuf,
     /// Whether it meant the file to go.
     pub(super) is_deleted: bool,
+    /// Whether it has not, but has deleted a later version at another shard. That may have been the
+    /// file itself, after a move, or only a stray copy.
+    pub(super) is_deleted_elsewhere: bool,
     /// Whether it has never been compared with the bytes, so that its checksums are the gateway's word.
     pub(super) is_unchecked: bool,
     /// The versions of all its receipts.
@@ -70,6 +74,11 @@ impl Own {
     /// Whether it is this tenant's, if one is known.
     pub(super) fn is_of(&self, tenant: Option<&TenantId>) -> bool {
         tenant.is_none_or(|tenant| *tenant == tenant_of(&self.receipt))
+    }
+
+    /// Whether its absence from this tenant's listing may be recorded as its deletion.
+    pub(super) fn may_go_with(&self, tenant: Option<&TenantId>) -> bool {
+        self.is_of(tenant) || self.is_deleted_elsewhere
     }
 
     /// The id of an `rm` that may or may not have deleted it.
@@ -134,7 +143,17 @@ impl Scan {
             if files.get(&file).is_none_or(|it| it.version() < version) && !has_mark(SUPERSEDED) {
                 let is_deleted = deletion_marks.iter().any(|mark| has_mark(mark));
                 let (is_unchecked, versions) = (has_mark(UNCHECKED), BTreeSet::new());
-                files.insert(file, Own { receipt, path, is_deleted, is_unchecked, versions });
+                files.insert(
+                    file,
+                    Own {
+                        receipt,
+                        path,
+                        is_deleted,
+                        is_deleted_elsewhere: false,
+                        is_unchecked,
+                        versions,
+                    },
+                );
             }
         }
         for ((tenant, file), versions) in versions {
@@ -149,8 +168,15 @@ impl Scan {
     /// comes before a deleted one, so that one tenant's deletion never excuses another's loss.
     pub(super) fn take(&mut self, counts: impl Fn(&TenantId) -> bool) -> BTreeMap<Place, Own> {
         let rank = |own: &Own| (!own.is_deleted, own.version());
-        let mut all = BTreeMap::new();
-        for (file, own) in self.tenants.extract_if(.., |it, _| counts(it)).flat_map(|it| it.1) {
+        let name = |file: &Place, own: &Own| (tenant_of(&own.receipt).name, file.clone());
+        let taken =
+            Vec::from_iter(self.tenants.extract_if(.., |it, _| counts(it)).flat_map(|it| it.1));
+        let deleted = taken.iter().filter(|(_, own)| own.is_deleted);
+        let deleted = deleted.map(|(file, own)| (name(file, own), own.version()));
+        let (last_deleted, mut all) = (deleted.into_grouping_map().max(), BTreeMap::new());
+        for (file, mut own) in taken {
+            own.is_deleted_elsewhere = !own.is_deleted
+                && last_deleted.get(&name(&file, &own)).is_some_and(|it| *it > own.version());
             if all.get(&file).is_none_or(|other| rank(other) < rank(&own)) {
                 all.insert(file, own);
             }

@@ -16,7 +16,7 @@ use super::retry::{despite_outages, despite_proxy_errors};
 const SCHEME: &str = "s3://";
 
 /// A file in a bucket, or a folder of them.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Place {
     pub(super) bucket: String,
     pub(super) key: String,

@@ -57,6 +57,15 @@ impl Latest {
                 ));
                 continue;
             }
+            if own.is_deleted_elsewhere {
+                failures.push(anyhow!(
+                    "{file} is left out, since you deleted its last version at another shard. If \
+                     it was meant to go, `audit --accept-deletions` there. An earlier version has \
+                     the receipt {}",
+                    own.path.display()
+                ));
+                continue;
+            }
             if own.path.with_extension(DELETING).exists() {
                 note(format_args!(
                     "warning: including {file}, since your `rm` of it never finished"

@@ -214,7 +214,7 @@ impl Auditor {
                 listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
             } else if self.drawer.is_own_deletion(&own, &self.s3).await {
                 continue;
-            } else if accepts_deletions && was_sought && own.is_of(tenant.as_ref()) {
+            } else if accepts_deletions && was_sought && own.may_go_with(tenant.as_ref()) {
                 match self.drawer.note_deletion(&own) {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
                     Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
