@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use gateway::{Scope, Tenants};
 use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
 use tokio::process::Command;
 
@@ -237,6 +238,28 @@ async fn mc_mirror_outlasts_a_short_catching_up() {
         rig.wait_for_gateway().await;
     });
     assert_eq!(rig.read("run/file").await.is_ok(), mirrored.succeeded, "{mirrored:?}");
+}
+
+#[tokio::test]
+async fn mc_mirror_fails_if_the_gateway_refuses_or_its_key_has_ended() {
+    let rig = with_the_gateway_down().await;
+    let assert_fails = async |id: &str, secret: &str, why| {
+        let mut mc = rig.command("mc");
+        mc.env("MC_HOST_gateway", rig.s3_endpoint(0).replace("//", &format!("//{id}:{secret}@")));
+        mc.env("MC_CONFIG_DIR", rig.path("mc")).env("MC_UPDATE", "off");
+        // With a region it would first try ten times, for two minutes.
+        mc.env_remove("AWS_REGION").env_remove("AWS_DEFAULT_REGION");
+        let mirrored = Ran::of(mc.args(["mirror", "folder", "gateway/lab/run"])).await;
+        assert!(!mirrored.succeeded && mirrored.stderr.contains(why), "{mirrored:?}");
+    };
+    let (paused, key) = (begin_catching_up(&rig).await, rig.credentials());
+    assert_fails(key.key(), key.secret(), "catching up").await;
+    paused.iter().for_each(Process::resume);
+    rig.wait_for_gateway().await;
+    assert_fails("REVOKED", key.secret(), "no such access key").await;
+    let scope = Scope { expires: Scope::parse_expiry("2001-01-01").ok(), ..Scope::default() };
+    let old = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    assert_fails(&old.id, old.secret.expose(), "has expired").await;
 }
 
 #[tokio::test]

@@ -12,16 +12,20 @@ use s3s::HttpResponse;
 use s3s::dto::StreamingBlob;
 
 use super::headers::text;
+use super::mend::edit;
 use super::request::{Sent, parameter};
 
 const MODE: &str = "x-amz-meta-mode";
 /// mc tries ten times, so its listing outlasts two minutes of refusals.
 const MC_PAUSE: Duration = Duration::from_secs(12);
+/// What an error says of a key that was revoked, or is past its date.
+const ENDED_KEY: [&str; 2] = ["<Code>InvalidAccessKeyId<", "<Message>this access key has expired"];
 
 /// A client that would take the failure of its request for a success.
 #[derive(Clone, Copy)]
 pub(crate) enum Heedless {
-    /// `mirror` exits with 0 whatever the error, and uses up its tries within 4 s.
+    /// `mirror` exits with 0 after most errors, but not after `SignatureDoesNotMatch`. It shows only
+    /// the message, and goes by the status in trying again. It uses up its tries within 4 s.
     Mc,
     /// A failed upload counts only if `errno` is set after its abort. A new connection sets that,
     /// and reading the length of a body or a chunk clears it.
@@ -30,7 +34,9 @@ pub(crate) enum Heedless {
 
 impl Heedless {
     pub(crate) fn of<B>(request: &Request<B>) -> Option<Self> {
-        let is_listing = || parameter(request.uri(), "list-type").is_some();
+        // With no region set, mc asks for the bucket's before it lists.
+        let is_listing =
+            || ["list-type", "location"].iter().any(|it| parameter(request.uri(), it).is_some());
         match agent(request.headers()) {
             it if it.starts_with("MinIO ") && it.contains(" mc") && is_listing() => Some(Self::Mc),
             it if it.starts_with("htslib/") && !request.method().is_safe() => Some(Self::Htslib),
@@ -48,8 +54,20 @@ impl Heedless {
                 *response.version_mut() = Version::HTTP_10;
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            _ if !response.status().is_server_error() => {}
-            Self::Mc => tokio::time::sleep(MC_PAUSE).await,
+            Self::Mc => {
+                let is_ours = response.status().is_server_error();
+                // It goes on after other denials, as it must with a key that may only write.
+                edit(response, |xml| {
+                    let has_ended = ENDED_KEY.iter().any(|words| xml.contains(words));
+                    let (start, rest) =
+                        xml.split_once("<Code>").filter(|_| is_ours || has_ended)?;
+                    let rest = rest.split_once("</Code>")?.1;
+                    Some(format!("{start}<Code>SignatureDoesNotMatch</Code>{rest}"))
+                });
+                if is_ours {
+                    tokio::time::sleep(MC_PAUSE).await;
+                }
+            }
         }
     }
 }
