@@ -174,44 +174,62 @@ async fn no_machine_has_enough_operators_to_hold_every_copy() {
     }
 }
 
-#[tokio::test]
-async fn deletions_at_one_shard_leave_the_receipts_of_a_namesake_at_another() {
+/// Runs a script once a lab has saved `file` at its old shard, and then other bytes at its new one.
+async fn after_a_move(script: &str) -> String {
     let home = tempfile::tempdir().unwrap();
     let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
     lay_out(home.path(), "localhost", &shards.concat()).await;
-    let script = r#"
+    // The new shard's gateway starts again, so that it numbers its versions after the old one's.
+    let start = r#"
         trap 'kill $(cat net/*/pid)' EXIT
         at() ( . net/shards/$1/env; shift; lanternvault "$@" --receipts kept --tenant lab )
         sh net/hosts/localhost.sh
         lanternvault layout open machines.toml --dir net
-        for shard in old new; do at $shard put machines.toml s3://lab/file; done
+        kill -9 $(cat net/gateway-0/pid)
+        echo old > file; at old put file s3://lab/
+        grep gateway-0 net/hosts/localhost.sh | sh
+        lanternvault layout open machines.toml --dir net
+        echo new > file; at new put file s3://lab/"#;
+    shell(home.path(), &format!("{start}{script}")).await.ok()
+}
+
+#[tokio::test]
+async fn deletions_at_one_shard_leave_the_receipts_of_a_namesake_at_another() {
+    let script = "
         at old rm s3://lab/file
         for command in audit receipts; do at old $command s3://lab --accept-deletions || :; done
         at new get kept/lab out
-        cmp out/file machines.toml"#;
-    shell(home.path(), script).await.ok();
+        cmp out/file file";
+    after_a_move(script).await;
+}
+
+#[tokio::test]
+async fn nor_do_they_if_both_gave_one_version_or_the_key_is_not_told_its_shard() {
+    let script = r#"
+        cp -r kept both
+        mv $(ls -r kept/lab/file.*.receipt)
+        at old rm s3://lab/file
+        at new get kept/lab out
+        cmp out/file file
+
+        . net/shards/old/env
+        eval "$(lanternvault access-key issue s3://lab --read-only --for=1d | grep AWS_)"
+        export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
+        lanternvault receipts s3://lab --accept-deletions --receipts both --tenant lab || :
+        lanternvault get both/lab again --tenant lab
+        cmp again/file file"#;
+    after_a_move(script).await;
 }
 
 #[tokio::test]
 async fn a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old() {
-    let home = tempfile::tempdir().unwrap();
-    let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
-    lay_out(home.path(), "localhost", &shards.concat()).await;
-    let script = r#"
-        trap 'kill $(cat net/*/pid)' EXIT
-        at() ( . net/shards/$1/env; shift; lanternvault "$@" --receipts kept --tenant lab )
-        sh net/hosts/localhost.sh
-        lanternvault layout open machines.toml --dir net
-        for shard in old new; do echo $shard > file; at $shard put file s3://lab/; done
+    let script = "
         at new put file s3://lab/stays
         at new rm s3://lab/file
-        at new get kept/lab unsure && echo "the restore has passed"
+        at new get kept/lab unsure || touch unsure/failed
         at new audit s3://lab --accept-deletions || :
         at new get kept/lab out
-        echo restored: $(ls unsure) $(ls out)"#;
-    let printed = shell(home.path(), script).await.ok();
-    assert!(
-        printed.ends_with("restored: stays stays") && !printed.contains("restore has passed"),
-        "{printed}"
-    );
+        echo restored: $(ls unsure) and $(ls out)";
+    let printed = after_a_move(script).await;
+    assert!(printed.ends_with("restored: failed stays and stays"), "{printed}");
 }
