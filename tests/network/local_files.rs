@@ -371,3 +371,15 @@ async fn audit_takes_back_the_deletion_of_a_version_that_the_gateway_still_lists
     rig.cli(["get", FOLDERS[1], "out"]).await.ok();
     assert_eq!(read(&rig, "out/notes"), "monday");
 }
+
+#[tokio::test]
+async fn a_catalogue_that_may_lack_a_deletion_does_not_take_its_mark_away() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let receipt = fs::read_dir(rig.path(FOLDERS[1])).unwrap().next().unwrap().unwrap().path();
+    let mark = receipt.with_extension("deleted");
+    fs::write(&mark, "").unwrap();
+    for args in [&["get", FOLDERS[0], "out", KEEPING][..], &["receipts", FOLDERS[0], KEEPING]] {
+        let ran = intercepted(&rig, args, |_| Verdict::MarkIncomplete).await;
+        assert!(mark.exists() && ran.stderr.contains("lists it again"), "{ran:?}");
+    }
+}

@@ -92,10 +92,12 @@ fn a_node_that_goes_unheard_once_in_every_window_goes_stale_while_its_replica_st
 #[test]
 #[should_panic(expected = "a lost replica counts as proven")]
 fn no_replica_counts_as_proven_a_slot_after_all_were_lost() {
-    let (mut world, sector) = proving();
-    world.conduct.fill(Conduct::Lacks(sector));
+    let mut world = World::new(3, 3);
+    let sectors = world.save_many(90, 1);
+    world.windows(2);
+    world.conduct.fill(Conduct::DropsSectors(100));
     world.slot();
-    for keeper in world.ask(CustodyOf(sector)).unwrap().keepers {
+    for keeper in sectors.into_iter().flat_map(|it| world.ask(CustodyOf(it)).unwrap().keepers) {
         let is_fresh = keeper.evidence.check(world.clock, &profile()).is_ok();
         assert!(!(keeper.passing && is_fresh), "a lost replica counts as proven");
     }
