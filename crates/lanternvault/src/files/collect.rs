@@ -225,6 +225,10 @@ impl Collector {
             );
             own.warn_if_back(&shown);
         }
+        if let Some(own) = own.filter(|own| own.is_back_at_a_stale(&self.s3, &shown)) {
+            let (path, is_checked_against_data) = (own.path.clone(), !own.is_unchecked);
+            return Ok(Collected { path, was_here: true, is_checked_against_data });
+        }
         match self.is_kept(&shown).await {
             Ok(true) => self.keep(shown, own, copy.is_some()).await,
             unproven => {

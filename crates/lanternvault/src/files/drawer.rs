@@ -271,7 +271,7 @@ impl OwnDrawer {
     pub(super) fn follow(&self, own: &Own, shown: &Receipt, s3: &S3) -> Result<()> {
         let is_later =
             shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown);
-        if is_later || (own.is_back(shown) && !s3.saw_read_only() && !s3.saw_incomplete()) {
+        if is_later || (own.is_back(shown) && !own.is_back_at_a_stale(s3, shown)) {
             let accept = if own.is_unchecked { Self::accept_unchecked } else { Self::accept };
             accept(self, shown, Some(own))?;
         }

@@ -164,7 +164,8 @@ impl Get {
                         .right_stream())
                 };
                 let (done, shown) = fetch(shown, rest, &goal, &transfer, share).await?;
-                let kept = match self.may_keep(&shown, own, &path, &transfer).await {
+                let is_gone = own.is_some_and(|own| own.is_back_at_a_stale(&s3, &shown));
+                let kept = match !is_gone && self.may_keep(&shown, own, &path, &transfer).await {
                     true => Some(accept(&drawer, &shown, own).await?),
                     false => None,
                 };

@@ -11,7 +11,7 @@ use std::{fs, io};
 
 use anyhow::{Result, anyhow};
 use client::Checker;
-use client::s3::Credentials;
+use client::s3::{Credentials, S3};
 use itertools::Itertools;
 use protocol::{DeletionId, Receipt, TenantId, VersionId};
 use walkdir::WalkDir;
@@ -89,6 +89,11 @@ impl Own {
     /// Whether the gateway shows the very version that is marked as deleted.
     pub(super) fn is_back(&self, shown: &Receipt) -> bool {
         self.is_deleted && shown.claim.entry.label == self.receipt.claim.entry.label
+    }
+
+    /// The same from a gateway that may not have heard of the deletion, so that the mark must stay.
+    pub(super) fn is_back_at_a_stale(&self, s3: &S3, shown: &Receipt) -> bool {
+        self.is_back(shown) && (s3.saw_read_only() || s3.saw_incomplete())
     }
 
     pub(super) fn warn_if_back(&self, shown: &Receipt) {
