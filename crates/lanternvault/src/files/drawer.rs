@@ -195,6 +195,11 @@ impl OwnDrawer {
             self.owner.is_named(),
             "the gateway does not say whose this access key is, so pass --tenant with yours"
         );
+        ensure!(
+            self.scan(place).tenants.keys().filter(|it| self.owner.includes(it)).count() <= 1,
+            "you have receipts from several shards, and the gateway does not say which this access \
+             key is of, so use a key with no limits"
+        );
         Ok(None)
     }
 
@@ -287,7 +292,17 @@ impl OwnDrawer {
     }
 
     /// The same for a version that has no receipt here, in case another command is about to keep one.
-    pub(super) fn note_deletion_of(&self, file: &Place, version: u64) -> Result<()> {
+    /// Two shards can give one number, so the receipt that is here may be another's.
+    pub(super) fn note_deletion_of(
+        &self,
+        file: &Place,
+        version: u64,
+        tenant: Option<&TenantId>,
+    ) -> Result<()> {
+        let kept = read_checked(&self.path_of_version(file, version, "receipt"), &self.checker);
+        if kept.ok().zip(tenant).is_some_and(|(kept, tenant)| tenant_of(&kept) != *tenant) {
+            return Ok(());
+        }
         make_mark(&self.path_of_version(file, version, DELETED))
             .with_context(|| cannot_keep(&self.folder))
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::{Listed, S3};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::DeletionId;
+use protocol::{DeletionId, TenantId};
 use serde_json::json;
 
 use super::Place;
@@ -71,8 +71,9 @@ impl Remove {
                 )
             }
         }
+        let mut tenant = None;
         if let Some(drawer) = &drawer {
-            let tenant = drawer.confirm_tenant(&s3, place, &files).await?;
+            tenant = drawer.confirm_tenant(&s3, place, &files).await?;
             if !own.values().all(|own| own.is_of(tenant.as_ref())) {
                 own = drawer.own_of(place, tenant.as_ref()).files;
             }
@@ -91,7 +92,9 @@ impl Remove {
         });
         let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
         let recorded = match &drawer {
-            Some(it) => note_hidden(&s3, it, wanted, tombstones.take()).await.and(it.sync()),
+            Some(it) => note_hidden(&s3, it, tenant.as_ref(), wanted, tombstones.take())
+                .await
+                .and(it.sync()),
             None => Ok(()),
         };
         outcome.and(recorded)?;
@@ -136,6 +139,7 @@ async fn settle_earlier_attempts(
 async fn note_hidden(
     s3: &S3,
     drawer: &OwnDrawer,
+    tenant: Option<&TenantId>,
     place: &Place,
     tombstones: BTreeMap<String, u64>,
 ) -> Result<()> {
@@ -155,7 +159,9 @@ async fn note_hidden(
         s3.each_version(&place.bucket, &place.key, found).await.map(|()| hidden)
     });
     let hidden = hidden.await.context("the deletions were made, but not all may be recorded")?;
-    hidden.into_iter().try_for_each(|(key, it)| drawer.note_deletion_of(&place.with_key(key), it))
+    hidden
+        .into_iter()
+        .try_for_each(|(key, it)| drawer.note_deletion_of(&place.with_key(key), it, tenant))
 }
 
 /// The deletion's id is on disk before it is sent, so that a later command can learn its outcome.
