@@ -7,7 +7,7 @@
 | client | answers tried | what it noticed |
 |---|---|---|
 | s5cmd 2.3 | 503 with `ServiceUnavailable`, and with `AccessDenied` | The second, and only if it comes at once |
-| mc | Those two, 403 and 400 | None |
+| mc | Those two, 403 and 400, and later `InvalidAccessKeyId`, `InvalidToken`, `NoSuchBucket` and `SignatureDoesNotMatch` | Only the last two, the last also with a 503 |
 | samtools 1.16 | 503, 403 and a broken body, for the part, the completion and the abort | A refusal that closes the connection, if the answer to its abort has no length |
 
 We first concluded that samtools notices nothing, until it noticed a real gateway's refusal in a test. Its behaviour fits an exit code that follows a leftover `errno`.
@@ -18,7 +18,7 @@ We first concluded that samtools notices nothing, until it noticed a real gatewa
 
 **The cost.** `mc ls` takes two minutes to report a lasting refusal.
 
-**What is left** is beyond a gateway's reach: s5cmd and mc when no gateway answers or the key is refused, mc after a longer refusal, and samtools behind a proxy, which frames answers in its own way. These tests are expected to fail: `s5cmd_deletes_nothing_after_a_refused_listing`, `s5cmd_deletes_nothing_while_the_gateway_is_down` and `mc_mirror_fails_while_the_gateway_is_down`.
+**What is left** is beyond a gateway's reach: s5cmd and mc when no gateway answers, s5cmd when its key is refused, `mc mirror` with a key that may not list, and samtools behind a proxy, which frames answers in its own way. These tests are expected to fail: `s5cmd_deletes_nothing_after_a_refused_listing`, `s5cmd_deletes_nothing_while_the_gateway_is_down` and `mc_mirror_fails_while_the_gateway_is_down`.
 
 ## A fix for s5cmd that did not work
 
@@ -33,3 +33,13 @@ No error is safe, but s5cmd waits for an answer without end. So a listing by its
 **The cost.** s5cmd does not name itself, so every program that names only version 1 of the AWS SDK for Go waits in silence where it got 503. Behind a balancer that still uses an unready gateway, it waits there until the balancer's timeout, which is an hour in `deploy/nginx.conf`. Each of its listings also waits for one more question to the verifiers.
 
 **What is left.** s5cmd still empties the folder if it uses up its retries on a gateway that is down, on a proxy's timeouts, or on a 503 that concerns only some files. It does so at once if its key is refused. We could hold that listing too, but then a mistyped key would hang for ever with no message. So the guide still says not to use that option.
+
+## A code that mc notices
+
+**Found by** an independent tester, a model: `mc mirror` exited 0 with a revoked key. With no region set it did so after a 503 too, and at once, since it first asks for the bucket's region.
+
+**The fix.** When mc lists or asks for a region, a 5xx or the refusal of an unknown or expired key has the code `SignatureDoesNotMatch`. Its status and message stay, and mc shows only the message. Other denials keep their code, since mc goes on after them, as a key that may only write needs.
+
+**The test** is `mc_mirror_fails_if_the_gateway_refuses_or_its_key_has_ended`.
+
+**The cost.** `mc --json` and `mc --debug` can show a false code. We expect `mc mirror --watch` to end on such an error too, so it needs a supervisor.

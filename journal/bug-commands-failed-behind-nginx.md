@@ -12,4 +12,4 @@
 
 **The cost.** `get` takes at least 15 s longer to report a file that cannot be read.
 
-**What is left.** nginx still uses a gateway that answers 503, since it has no active checks. Counting a 503 as a failure would let one tenant's `SlowDown`, or its read of a lost file, take the sound gateways out too. nginx also counts a status as a failure only if it then sends the request to the next gateway, which we must not do with a write. `nginx_leaves_out_a_gateway_that_refuses_everything` is expected to fail.
+**What is left.** nginx still uses a gateway that answers 503, since it has no active checks. The retries of `get` do not always make up for that: with one of two gateways cut off from PostgreSQL, the tester's script still lost 17 of 40 downloads, and `get` said so. Counting a 503 as a failure would let one tenant's `SlowDown`, or its read of a lost file, take the sound gateways out too. nginx also counts a status as a failure only if it then sends the request to the next gateway, which we must not do with a write. `nginx_leaves_out_a_gateway_that_refuses_everything` is expected to fail.

@@ -10,4 +10,20 @@
 
 **The test** is `deletions_at_one_shard_leave_the_receipts_of_a_namesake_at_another`.
 
-**The cost.** A file that was left at the old shard fails audits at the new one until it is deleted at the old, or its receipt is moved away. If a key is not told its tenant and lists no file, the name is still all that `--accept-deletions` has to go by.
+**The cost.** A file that was left at the old shard fails audits at the new one until it is deleted at the old, or its receipt is moved away.
+
+## Three more cases
+
+The same tester found the first two. The third made the test above fail now and then.
+
+| how it showed | the cause | the fix |
+|---|---|---|
+| A file that was deleted at the new shard was restored with its bytes from before the move, and audits failed for good | The old shard's receipt outranked the deletion, and after the fix above nothing could mark it | A restore leaves that file out, and fails for it. `--accept-deletions` then marks the old receipt too |
+| With a read-only key at the emptied old shard, `--accept-deletions` marked the new shard's receipts | Such a key is not told its tenant, which was taken for every shard's | It refuses if the receipts are from several shards |
+| `rm` at the old shard marked the new one's receipt | Both had given the same version number, and marks go by that number | It makes no mark beside another shard's receipt |
+
+In the first case we did not let the later deletion win by itself. It may be of a stray copy, written at a shard that the lab has left, and a restore would then lack a live file and say nothing.
+
+**The tests** are `a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old` and `nor_do_they_if_both_gave_one_version_or_the_key_is_not_told_its_shard`.
+
+**The cost.** After a move, a deletion needs one `--accept-deletions`, or an `rm` at the old shard too. If a key is not told its tenant, lists no file, and is used with the receipts of just one other shard, the name is still all that `--accept-deletions` has to go by.
