@@ -283,11 +283,8 @@ async fn fork_beyond_the_log(rig: &Rig) -> f64 {
     beyond_the_log
 }
 
-#[tokio::test]
-async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork() {
-    let rig = three_nodes().start().await;
-    let (first, _) = (&rig.verifiers()[0], roll_back(&rig).await);
-    fork_beyond_the_log(&rig).await;
+async fn assert_the_latest_secrets_refuse_the_fork(rig: &Rig) {
+    let first = &rig.verifiers()[0];
     first.kill().await;
     first.empty_data_dir();
     fs::remove_dir_all(first.file("secrets")).unwrap();
@@ -300,6 +297,14 @@ async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_
         first.log().contains("the ledger has forked: other verifiers")
     };
     wait_for("it to refuse", has_refused).await;
+}
+
+#[tokio::test]
+async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork() {
+    let rig = three_nodes().start().await;
+    roll_back(&rig).await;
+    fork_beyond_the_log(&rig).await;
+    assert_the_latest_secrets_refuse_the_fork(&rig).await;
 }
 
 #[tokio::test]

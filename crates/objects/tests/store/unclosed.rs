@@ -107,19 +107,25 @@ async fn a_write_that_an_unclosed_lane_keeps_in_flight_can_be_sent_again() {
     .await;
 }
 
-#[tokio::test]
-async fn a_catalogue_that_has_all_of_a_dead_lane_is_complete_once_that_has_closed() {
-    let (standin, folder) = start(3).await;
-    let home = folder.path().join("gateway");
-    run(&standin, &home, async |store| write(store, "", Kind::Bucket, None).await).await;
+/// Leaves a catalogue that has all of a lane whose nodes have died, and gives that lane's sector.
+async fn dead_lane(standin: &StandIn, home: &Path) -> SectorId {
+    run(standin, home, async |store| write(store, "", Kind::Bucket, None).await).await;
     standin.change(|world| world.holds_seals = true);
-    let dead = run(&standin, &home, async |store| {
+    let dead = run(standin, home, async |store| {
         write(store, "lost", fixtures::file(), Some(&BYTES)).await;
         store.writes.until_idle().await;
         claim_of(store, "lost").await.pieces[0].place.sector
     })
     .await;
     standin.change(|world| _ = (world.held_back.insert(dead), world.lost.insert(dead)));
+    dead
+}
+
+#[tokio::test]
+async fn a_catalogue_that_has_all_of_a_dead_lane_is_complete_once_that_has_closed() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let dead = dead_lane(&standin, &home).await;
     let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
     run_with(&standin, hasty, async |store| {
         assert!(store.reads.incomplete().is_some());
