@@ -13,7 +13,7 @@ use protocol::calls::witness::LogMark;
 use protocol::{Action, Committee, Peer, SecretKey, SectorId, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
-use crate::backups::hurry_checkpoints;
+use crate::backups::{back_up, hurry_checkpoints, wait_until_first_blocks_are_gone};
 use crate::damage::three_nodes;
 use crate::divergence::start_with;
 use crate::gateways::first_answer;
@@ -304,6 +304,23 @@ async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_
     let rig = three_nodes().start().await;
     roll_back(&rig).await;
     fork_beyond_the_log(&rig).await;
+    assert_the_latest_secrets_refuse_the_fork(&rig).await;
+}
+
+/// See `journal/bug-checkpoint-of-a-fork.md`.
+#[tokio::test]
+#[should_panic(expected = "it has resumed from the fork's checkpoint")]
+async fn nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork() {
+    let rig = three_nodes().start().await;
+    roll_back(&rig).await;
+    let beyond_the_log = fork_beyond_the_log(&rig).await;
+    hurry_checkpoints(&rig, |config| config.keep_blocks = Some(0)).await;
+    // Blocks are deleted 256 at a time.
+    let first = &rig.verifiers()[0];
+    let is_past = async || first.metric("verifier_height").await > beyond_the_log + 256.0;
+    wait_for("a later section of blocks", is_past).await;
+    back_up(&rig).await;
+    wait_until_first_blocks_are_gone(&rig).await;
     assert_the_latest_secrets_refuse_the_fork(&rig).await;
 }
 

@@ -36,3 +36,21 @@ impl LastRun {
         blocking(move || daemon::write_atomically(&file, run.to_string().as_bytes())).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_note_that_is_put_back_without_the_blocks_hides_no_later_run() {
+        let folder = tempfile::tempdir().unwrap();
+        let secrets = folder.path();
+        std::fs::create_dir(secrets.join("blocks")).unwrap();
+        LastRun::open(secrets).note(1).await.unwrap();
+        assert!(LastRun::open(secrets).is(1));
+        let older = std::fs::read(secrets.join(FILE)).unwrap();
+        LastRun::open(secrets).note(2).await.unwrap();
+        std::fs::write(secrets.join(FILE), older).unwrap();
+        assert!(!LastRun::open(secrets).is(1), "a run that served is forgotten");
+    }
+}

@@ -16,6 +16,7 @@ on_both! {
     parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes,
     either_an_abort_or_a_completion_wins,
     either_a_bucket_is_deleted_or_a_file_is_saved_in_it,
+    a_deletion_that_cannot_be_settled_still_keeps_files_out_of_its_bucket,
     making_a_bucket_overtakes_no_write_that_decides_its_settings,
     a_part_is_saved_and_charged_once_and_is_no_object,
     serials_go_on_rising_when_the_clock_is_behind_them,
@@ -126,6 +127,21 @@ async fn an_upload_is_completed_once_however_many_writes_come_between(site: Site
     let answer = async |key| there.completion(&bucket().key(key), upload).await.unwrap();
     assert_eq!(answer("key").await.unwrap().id, first);
     assert!(answer("another key").await.is_none());
+}
+
+/// See `journal/bug-absent-lane-stops-uploads.md`.
+#[tokio::test]
+#[should_panic(expected = "it waits for the lane")]
+async fn a_completion_that_cannot_be_settled_can_be_sent_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = file_in(&folder);
+    let (dead, theirs) = join(&site, "here").await;
+    let upload = begin_upload(&dead).await;
+    dead.begin(completion(theirs, upload, "a")).await.unwrap();
+    let (catalogue, ours) = join(&site, "here").await;
+    catalogue.let_retries_pass(theirs).await.unwrap();
+    let (_, turn) = catalogue.begin(completion(ours, upload, "a")).await.unwrap();
+    assert_ne!(turn, Turn::Repeat(theirs), "it waits for the lane");
 }
 
 /// The same entry, with no charge.
@@ -264,6 +280,17 @@ async fn either_a_bucket_is_deleted_or_a_file_is_saved_in_it(site: Site) {
     assert!(!here.is_sure_of_bucket(&bucket()).await.unwrap());
     land(deleted, "", Kind::Deletion).await;
     assert_eq!((put().await.1, delete().await.1), (Turn::NoSuchBucket, Turn::NoSuchBucket));
+}
+
+async fn a_deletion_that_cannot_be_settled_still_keeps_files_out_of_its_bucket(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    here.record(receipt(1, "", Kind::Bucket)).await.unwrap();
+    let fingerprint = Some(fingerprint(&Kind::Deletion, Vec::new()));
+    let delete = Intent { deletes_bucket: true, fingerprint, ..intent(theirs, "", "") };
+    assert_eq!(there.begin(delete).await.unwrap().1, Turn::Go);
+    here.let_retries_pass(theirs).await.unwrap();
+    let put = Intent { adds_file: true, ..intent(ours, "key", "a") };
+    assert_eq!(here.begin(put).await.unwrap().1, Turn::BucketContended);
 }
 
 async fn making_a_bucket_overtakes_no_write_that_decides_its_settings(site: Site) {

@@ -103,3 +103,15 @@ fn a_payer_with_bytes_to_save_gets_a_hoarded_pad_within_a_few_slots() {
     });
     assert!(gets_a_lane, "a hoarder holds up a segment");
 }
+
+/// See `journal/bug-idle-payers-hold-every-pad.md`.
+#[test]
+#[should_panic(expected = "an idle payer has lost a sector")]
+fn idle_payers_that_outnumber_the_pads_cost_each_other_nothing() {
+    let Hoard { mut world, sectors, lab, wanted } = Hoard::new();
+    world.slots(world.ledger.profile().filling_slots());
+    world.must(&lab, Action::AwaitPads(wanted.sector));
+    world.slots(2);
+    let is_open = |&id| world.ask(calls::question::Locate(id)).is_some_and(|it| it.open);
+    assert!(sectors.iter().all(is_open), "an idle payer has lost a sector");
+}

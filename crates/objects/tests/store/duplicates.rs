@@ -185,3 +185,26 @@ async fn a_second_place_is_renewed_while_its_nodes_are_away_but_not_once_all_are
     .await;
     assert!(standin.world.borrow().sectors[&dead].ends <= first_end, "a dead sector was renewed");
 }
+
+/// See `journal/bug-dead-sector-was-renewed-for-ever.md`.
+#[tokio::test]
+#[should_panic(expected = "a dead sector was renewed")]
+async fn nor_is_it_if_its_nodes_are_dead_and_nobody_evicts_them() {
+    let (standin, folder) = start(6).await;
+    let home = folder.path().join("gateway");
+    let (_, piece) = save(&standin, &home).await;
+    let places = [piece, duplicate(&standin, piece)];
+    let rests_on = async |store: &Store| claim_of(store, "file").await.pieces[0].place.sector;
+    let own = run(&standin, &home, rests_on).await;
+    let dead = places.into_iter().find(|it| *it != own).unwrap();
+    standin.change(|world| _ = world.failing.insert(dead));
+    let first_end = make_due(&standin);
+    run(&standin, &home, async |_| {
+        until_all_outlast(&standin, &[own], first_end).await;
+        // It ends at once while the bug is there.
+        let renewed = standin.until(|world| world.sectors[&dead].ends > first_end);
+        _ = tokio::time::timeout(Duration::from_secs(30), renewed).await;
+    })
+    .await;
+    assert!(standin.world.borrow().sectors[&dead].ends <= first_end, "a dead sector was renewed");
+}

@@ -1,6 +1,7 @@
 //! A gateway that starts while one of its earlier lanes cannot close.
 
-use catalogue::Witness;
+use catalogue::{Gap, Witness};
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::renewals::{claim_of, until};
@@ -150,4 +151,73 @@ async fn an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot() {
     let incomplete =
         starts(run_with(&standin, hasty, async |store| store.reads.incomplete())).await;
     assert_eq!(incomplete, None, "an unused lane makes a whole catalogue incomplete");
+}
+
+fn hasty(home: &Path) -> Options {
+    Options { serve_incomplete_after_s: Some(0), ..options_in(home) }
+}
+
+#[tokio::test]
+async fn a_catalogue_that_has_all_of_a_closed_lane_stays_complete_after_a_restart() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let dead = dead_lane(&standin, &home).await;
+    run_with(&standin, hasty(&home), async |store| {
+        standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
+        until("the gap closes", async || store.reads.incomplete().is_none()).await;
+    })
+    .await;
+    let incomplete = run_with(&standin, hasty(&home), async |store| store.reads.incomplete());
+    assert_eq!(incomplete.await, None, "the gap has opened again");
+}
+
+/// See `journal/bug-absent-lane-stops-uploads.md`.
+#[tokio::test]
+#[should_panic(expected = "it has forgotten that it had all of the lane")]
+async fn so_does_one_that_was_restarted_before_the_lane_closed() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let dead = dead_lane(&standin, &home).await;
+    run_with(&standin, hasty(&home), async |_| ()).await;
+    standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
+    let incomplete = run_with(&standin, hasty(&home), async |store| store.reads.incomplete());
+    assert_eq!(incomplete.await, None, "it has forgotten that it had all of the lane");
+}
+
+#[tokio::test]
+async fn a_lane_that_was_read_back_in_part_is_not_taken_for_one_that_the_catalogue_filled() {
+    let (standin, folder) = start(3).await;
+    let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
+    run(&standin, &first, async |store| write(store, "", Kind::Bucket, None).await).await;
+    standin.change(|world| world.holds_seals = true);
+    let mut receipts = run(&standin, &first, async |store| {
+        let save = async |key: String| {
+            write(store, &key, fixtures::file(), Some(b"bytes")).await;
+            store.reads.receipt(claim_of(store, &key).await).await.unwrap()
+        };
+        join_all((0..64).map(|it| save(it.to_string()))).await
+    })
+    .await;
+    receipts.sort_by_key(|it| it.claim.record.batch);
+    let batches = Vec::from_iter(receipts.iter().map(|it| it.claim.record.batch));
+    let shared = batches.windows(2).position(|pair| pair[0] == pair[1]).expect("a shared batch");
+    let sector = receipts.remove(shared).claim.record.place.sector;
+
+    // This is what a start leaves if it is stopped while the lane is unclosed and one file is unread.
+    let options = hasty(&second);
+    let catalogue = Catalogue::open(Site::Sqlite(second.join("catalogue.sqlite"))).await.unwrap();
+    let post = second.display().to_string();
+    let newcomer = Newcomer { owner: "us".into(), post, folders: String::new() };
+    let earlier = catalogue.join(newcomer).await.unwrap().unwrap();
+    catalogue.claim_sector(earlier, sector).await.unwrap();
+    let gap = Gap { sector, segments: 0..1, floor: SectorId(0), horizon: None };
+    catalogue.add_gaps(&[gap]).await.unwrap();
+    for receipt in receipts {
+        catalogue.record(Arc::new(receipt)).await.unwrap();
+    }
+    drop(catalogue);
+
+    standin.change(|world| _ = world.lost.insert(sector));
+    let incomplete = run_with(&standin, options, async |store| store.reads.incomplete()).await;
+    assert!(incomplete.is_some(), "a saved file would be called absent");
 }

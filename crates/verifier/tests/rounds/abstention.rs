@@ -84,6 +84,16 @@ fn a_short_stall_excuses_only_a_proof_that_is_late_by_no_more() {
     assert_eq!(judge_with_a_pause(70, None), silent(0..1));
 }
 
+/// See `journal/bug-storm-faulted-honest-nodes.md`.
+#[test]
+#[should_panic(expected = "a stall has excused a late cheater")]
+fn a_node_that_is_late_by_a_tenth_is_faulted_although_the_verifier_is_overloaded() {
+    let mut world = wary();
+    world.nodes[0] = Some(550);
+    let judgement = judge_next_slot(&mut world, 100);
+    assert_ne!(judgement, Ok(vec![excused()]), "a stall has excused a late cheater");
+}
+
 #[test]
 fn a_proof_that_our_stall_made_late_is_always_excused_and_shields_no_other_node() {
     let mut world = World::settled();
