@@ -162,11 +162,13 @@ impl Catalogue {
     }
 
     /// For a retired run that cannot be settled. A retry of one of its writes then makes a version of
-    /// its own, unless it ends an upload or changes an existing version.
+    /// its own, unless it ends an upload or changes an existing version. A bucket's own entry keeps its
+    /// fingerprint too, since only that shows it to be a deletion.
     pub async fn let_retries_pass(&self, retired: RunId) -> Result<()> {
         let write = move |db: Db| {
             let sql = "SELECT version, fingerprint FROM intents
-                       WHERE run = ?1 AND upload = 0 AND retags = 0 AND length(fingerprint) > 1";
+                       WHERE run = ?1 AND upload = 0 AND retags = 0 AND length(key) > 0
+                       AND length(fingerprint) > 1";
             let read = |row: &Row| Ok((row.get::<i64>(0)?, row.get::<Vec<u8>>(1)?));
             for (version, print) in all(db, sql, (retired.0,), read)? {
                 let rest = print.get(blake3::OUT_LEN..).unwrap_or_default();
