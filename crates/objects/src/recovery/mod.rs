@@ -352,6 +352,9 @@ impl Recovery {
                 && self.has_every_batch_of(gap.sector).await?
             {
                 tracing::info!(sector = %gap.sector, "the catalogue has all that is in this sector");
+                // A sector that was open at our start is still beyond the bookmark.
+                let held = [(gap.sector, None)].into();
+                self.catalogue.move_bookmark(self.run, Progress { held, ..<_>::default() }).await?;
                 attempt = Attempt::default();
             }
             // An intact catalogue has every write that was acknowledged since it went into service.
@@ -368,10 +371,13 @@ impl Recovery {
 
     /// A write is in flight from before its batch is sent until it is recorded. So a run that has
     /// recorded a batch's certificate, and has nothing in flight, has recorded all of that batch.
-    /// Reading back may record only part of one, so this comes first.
+    /// Reading back may record only part of one, so this comes first, and leaves out the gaps of
+    /// earlier starts.
     async fn note_own_roots(&self) -> Result<(), CatchUpError> {
         let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(()) };
-        for sector in self.catalogue.quiet_sectors().await? {
+        let mut sectors = BTreeSet::from_iter(self.catalogue.quiet_sectors().await?);
+        self.catalogue.gaps().await?.iter().for_each(|gap| _ = sectors.remove(&gap.sector));
+        for sector in sectors {
             let segments = self.catalogue.certified_batches(sector).await?;
             let roots = Vec::from_iter(segments.values().map(|batches| layout.data_root(batches)));
             if !roots.is_empty() {
