@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::state::{Store, Watermark};
 
+/// In `secrets_dir`.
+pub(crate) const BLOCKS_DIR: &str = "blocks";
+
 /// A verifier's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,7 +110,7 @@ impl Config {
     }
 
     pub(crate) fn blocks_dir(&self) -> PathBuf {
-        self.secrets_dir.join("blocks")
+        self.secrets_dir.join(BLOCKS_DIR)
     }
 
     /// Where the previous release keeps its blocks.
