@@ -37,3 +37,7 @@ The model gave: 674 s (580 to 740 over 5 seeds): **26% under, a miss**. We ran i
 We sized these runs by their links, but even one round costs a node about a second for each segment, so its cores filled first. The runs were two minutes long, too short for the pads to level off.
 The guide counts segments as they are sealed. By whole files, as `filled.mb_s` does, the largest run grew far less, to between 2 and 7 MB/s a gateway from between 7 and 10. That figure is late by 25 ms for each sector, and we did not find out how much of the gap this explains.
 Letting decoders check pads needs a new call, and was not built. The machines for growth stood idle for about half an hour between runs, which one script for all three sizes would have avoided.
+
+## Why no test shows the shortage of pads
+
+It comes from how fast real cores make and check pads at 67 MB/s, which takes about 250 of them. A small test could only assume those rates, and would then show its own assumption.

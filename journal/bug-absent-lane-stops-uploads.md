@@ -18,10 +18,23 @@ Another tester, also a model, read that change and found two faults in it, which
 - A catalogue that had recorded all of a dead lane stayed incomplete after the nodes were evicted. The gateway now remembers what it had recorded there, and compares that once the lane has closed.
 - A retry of an unanswered write joined it, and so waited for the lane too. After two attempts to close the lane, such a retry now makes a version of its own.
 
+A third reader, again a model, found three faults in those two changes.
+
+| fault | fix | test |
+|---|---|---|
+| Letting a retry pass erased the write's fingerprint. That alone shows a bucket's deletion to be one, so a file could be saved in a bucket whose deletion might still land | A bucket's own entry keeps its fingerprint | `a_deletion_that_cannot_be_settled_still_keeps_files_out_of_its_bucket` |
+| An old catalogue could read back part of a batch from such a lane. After a restart it took that for its own work, dropped the gap, and called the other files absent | It trusts no sector that already has a gap | `a_lane_that_was_read_back_in_part_is_not_taken_for_one_that_the_catalogue_filled`, which sets that state up by hand |
+| The bookmark never passed the dead lane, so its gap opened again at the next start | It passes the lane once that has closed and is found whole | `a_catalogue_that_has_all_of_a_closed_lane_stays_complete_after_a_restart` |
+
 **The tests** are `uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_stay_away` and those in `crates/objects/tests/store/unclosed.rs`.
 
-**The cost.** Such a start takes 10 s longer. Until the lane closes, a key with an unanswered write gives conditional writes 409, and a request that waits for the writes in flight under its prefix is refused. A repeated completion of a multipart upload waits. If the lane turns out to have kept a write that was sent again, both versions are saved and charged.
+**The cost.** Such a start takes 10 s longer. Until the lane closes, a key with an unanswered write gives conditional writes 409, and a request that waits for the writes in flight under its prefix is refused. A repeated change to the bucket itself waits. If the lane turns out to have kept a write that was sent again, both versions are saved and charged.
 
 **What remains.** A catalogue is not known to be intact after its machine has rebooted, or if several gateways share it. Its gateway then waits as for any unread sector, by default until the network would repair one, and goes into service incomplete until a node returns or all three are evicted.
 Nothing in reach tells that case from one in which the catalogue and the verifiers were put back to just before a receipt. `an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot` is expected to fail.
-If that gateway restarts again before a used lane's dead nodes are evicted, it forgets that it had all of the lane, and the sector must be named in `lost_sectors`.
+If that gateway restarts again before a used lane's dead nodes are evicted, it forgets that it had all of the lane, and the sector must be named in `lost_sectors`. `so_does_one_that_was_restarted_before_the_lane_closed` is expected to fail.
+The catalogue could store the lane's root beside the gap. That changes its schema, and has not been tried.
+
+A repeated completion of a multipart upload waits for the lane. The first may still land, and an upload must be completed only once. `a_completion_that_cannot_be_settled_can_be_sent_again` is expected to fail.
+
+A handover waits for the lane too, since only the old committee can give its tips. To the verifiers an unused lane looks the same as one whose receipt they have forgotten. Evicting the three nodes ends the wait. `a_handover_does_not_wait_for_an_unused_lane_whose_nodes_are_all_away` is expected to fail.

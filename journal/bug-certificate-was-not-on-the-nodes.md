@@ -28,7 +28,8 @@ An independent tester, a model, found that a gateway did not avoid such a node. 
 
 **The cause.** Only probes could make a gateway [name a node to leave out](bug-lone-node-stops-all-uploads.md), and this node answered them. So did one that declined every batch.
 
-**The fix.** A node is also named once it has spoilt three lanes in a row, over at least three proof deadlines (10 s at least). Being late, busy or out of pads does not count. It is left out for four times as long as it has failed, up to two windows, and one saved batch clears it.
+**The fix.** A node is also named once it has spoilt three lanes in a row, over at least three proof deadlines (10 s at least). Being late to mask a batch, or declining it as busy or out of pads, does not count. Staying too busy to keep its certificate does.
+It is left out for four times as long as it has failed, up to two windows, and one saved batch clears it.
 Meanwhile a batch that some lane may have kept is not sent to that node again.
 
 **The tests** are `a_region_s_only_node_that_fails_every_batch_is_left_out_for_a_while` and `a_batch_is_paid_for_once_if_every_lane_has_a_node_that_keeps_no_certificate`.

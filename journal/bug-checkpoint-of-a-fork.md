@@ -19,6 +19,7 @@ Peers answer from their logs, and not from a confirmed state, which might need t
 The test is `a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork`. Fetching a checkpoint costs one more call, and opens the log f+1 more times.
 
 **What remains.** Peers cannot tell if they run release 0.2, or have deleted that block, or have passed a handover that began a new chain. Their checkpoint is then believed, since a verifier that was long away has no other way back. So all verifiers must still be stopped first, as the guide says.
+Both cases give the verifier the same answers, and refusing would strand every verifier that was away for longer than blocks are kept. `nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork` is expected to fail.
 It is also believed if an earlier build has already made it the local backup. Such a verifier needs its `data_dir` emptied, `secrets_dir/backup` removed, and its last backup restored if it has one.
 
 ## A catalogue that ran on the fork

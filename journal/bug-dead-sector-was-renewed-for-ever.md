@@ -10,4 +10,6 @@
 
 **The test** is `a_second_place_is_renewed_while_its_nodes_are_away_but_not_once_all_are_evicted`.
 
-**The cost.** If an evicted node returns after that sector's term, a receipt that names only that sector does not read the file. The lab needs a new one from its gateway. Dead nodes that nobody evicts still keep the sector renewed.
+**The cost.** If an evicted node returns after that sector's term, a receipt that names only that sector does not read the file. The lab needs a new one from its gateway.
+
+**What remains.** Dead nodes that nobody evicts still keep the sector renewed. Nothing tells them from nodes that are away, and ending the sector would break receipts that read again once those return. `nor_is_it_if_its_nodes_are_dead_and_nobody_evicts_them` is expected to fail.

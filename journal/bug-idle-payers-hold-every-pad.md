@@ -23,4 +23,4 @@
 **The cost.** The owner of a lane that is taken back loses that sector's opening fee. A hoarder can still hold up each new segment for half a window, and for longer if it queues under more keys than a node has pads. Gateways of release 0.2.0 do not ask.
 `a_payer_with_bytes_to_save_gets_a_hoarded_pad_within_a_few_slots` shows the wait, and is expected to fail.
 
-If there are more idle gateways than pads, each that has none takes another's lane after two windows, which costs that one a fee. We kept this, since a balancer sends nothing to a gateway that has no lane.
+If there are more idle gateways than pads, each that has none takes another's lane after two windows, which costs that one a fee. We kept this, since a balancer sends nothing to a gateway that has no lane. `idle_payers_that_outnumber_the_pads_cost_each_other_nothing` is expected to fail.

@@ -4,7 +4,10 @@
 A later try on one machine, `--nodes 300 --replicas 2000 --slots 90 --appends 83`, had all 270 honest nodes failing after one window.
 
 **Every cause that we found was in the storm's synthetic nodes and gateways, and the product was not changed.** So the swarm's behaviour changed after a failing run, because it did not behave as real nodes and gateways do.
-No option, default, limit or check was loosened, and a second model, which did not write the change, checked the referee and its findings. The run on many machines has the same options and parts, shares the new swarm, and has not been repeated.
+No option, default, limit or check was loosened, and a second model, which did not write the change, checked the referee and its findings.
+A third checked the payers. Their load is lighter under overload, since a swarm now refuses lanes that it could not seal in time. That counts against the targets for the rate of appends, but breaks no promise.
+So a run shows that no honest node is faulted at the planned load only if it also meets those targets, which the small storm in CI does not require.
+The run on many machines has the same options and parts, shares the new swarm, and has not been repeated.
 
 ## Causes
 
@@ -52,7 +55,8 @@ Failed batches neither filled a real node's disk nor faulted it. A node checks i
 
 ## Left open
 
-- No storm has passed at full size on this design.
+- No storm has passed at full size on this design. It needs about 32 cores and 96 GiB for over half an hour, so no test in CI can show that.
+- A stalled verifier cannot tell a late proof from one that it delayed itself, so it excuses both. `a_node_that_is_late_by_a_tenth_is_faulted_although_the_verifier_is_overloaded` is expected to fail.
 - A failed batch still ends its lane, and its payer pays for a whole segment.
 - Overloaded verifiers save far less than they could. Four on two cores saved 14 batches a second at first and 5 on average, partly because the swarm refused lanes. Four on one core judged a slot every 7 s while they saved almost nothing.
   In one such run, checking Ed25519 signatures led their profile. We suspect the transactions and votes that are sent again every second, and have not shown it.

@@ -21,3 +21,12 @@
 **The cost.** A client that reaches only f+1 verifiers can no longer pass an audit, and a node that starts in that state seals nothing until it reaches more.
 
 **The test** is `old_answers::two_verifiers_of_four_neither_call_a_file_safe_nor_give_a_node_its_first_list`. It shows that two verifiers are not believed. It does not stage a liar that replays an old answer.
+
+## A lost file passes until it is challenged
+
+`audit` and `status` report the verifiers' last challenge of each replica. A node that answers, and has lost a replica, is found out only when that replica is next drawn. That is once in each window, so two draws can be almost two windows apart.
+
+No report can know of a loss that nobody has looked for. Drawing every replica in every slot would multiply the proofs by the slots in a window, and would still leave a slot.
+`audit` could read each file itself, which is what `get` does. That shows one copy at one moment, and costs as much as fetching the archive. We built neither.
+
+`no_sector_passes_a_slot_after_all_its_copies_were_lost` shows the delay, and is expected to fail.

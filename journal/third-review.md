@@ -63,3 +63,5 @@ This review changed none. It only adapted two tests to new signatures.
 - The older kind of presigned URL has no longest life, and `s3s` does not compare its signature in constant time.
 
 One later trial opened 420 TLS connections a second to a devnet's four verifiers, from one address, for 30 s. No upload was refused, and no node failed. That is far short of the flood above, which is still unmeasured.
+
+The flood has no test. A verifier stalls only when the packets cost more than its cores can do, so the outcome depends on the machine, and such a test would starve those that run beside it.
