@@ -393,7 +393,7 @@ An empty cell means that the run was not made on that commit.
 
 41 of the 101 runs were made, with `--seed 41156700`, on a release build and cores of their own. 39 held: `names`, `absence`, `names --postgres`, `signers`, `soak`, `frozen`, `relayed`, `inflight`, `fork`, `blink`, `reopen`, `rolling`, `leeway`, `doubts`, `rollback`, `locks`, `mute`, `duplicates`, `incomplete`, `restarts`, `unconfirmed`, `forgers`, `encryption`, `keys`, `returns`, `orphans`, `bereft`, `eclipses`, `term`, `renewal`, `ahead`, `folders`, `races`, `future`, `shards`, `smudges`, `disks`, `trickle`, `halt`. All 23 planted answers were caught.
 
-- **`journals` broke,** by [a bug](open-old-journals.md).
+- **`journals` broke,** by [a bug](bug-old-journals-were-taken-for-a-fork.md).
 - **`repair` broke** before any harm, since bytes were still masked after 240 s. A seal took 8.75 s on that machine, so its 288 seals need 630 s of its four cores. They were then sealed, and the rest held.
 
 An independent tester, a model, also recorded 42,305 requests under 188 faults, and checked them with another checker. Other testers broke P16, P74, P94, P132, P139 and P184.
