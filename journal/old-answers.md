@@ -29,4 +29,4 @@
 No report can know of a loss that nobody has looked for. Drawing every replica in every slot would multiply the proofs by the slots in a window, and would still leave a slot.
 `audit` could read each file itself, which is what `get` does. That shows one copy at one moment, and costs as much as fetching the archive. We built neither.
 
-`no_sector_passes_a_slot_after_all_its_copies_were_lost` shows the delay, and is expected to fail.
+`no_replica_counts_as_proven_a_slot_after_all_were_lost` shows the delay, and is expected to fail.

@@ -229,16 +229,3 @@ fn a_node_that_is_always_just_late_is_judged_all_the_same() {
     world.windows(3);
     assert!(!passes(&world, 0, 1).is_empty(), "it has no verdicts");
 }
-
-/// `audit` and `status` go by this record. See `journal/old-answers.md`.
-#[test]
-#[should_panic(expected = "a lost sector still passes")]
-fn no_sector_passes_a_slot_after_all_its_copies_were_lost() {
-    let mut world = World::new(3, 3);
-    let sectors = world.save_many(40, 1);
-    world.windows(1);
-    world.conduct.fill(Conduct::DropsLeaves(100));
-    world.slot();
-    let passes = |&id| world.sector(id).seats.iter().all(|seat| seat.passing);
-    assert!(!sectors.iter().any(passes), "a lost sector still passes");
-}

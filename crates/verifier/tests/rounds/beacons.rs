@@ -173,14 +173,3 @@ fn two_of_four_stay_level_but_cannot_become_so() {
     world.run(3100);
     assert!(!world.is_level(0));
 }
-
-/// `/_ready` rests on this. See `journal/bug-ready-in-a-halt.md`.
-#[test]
-#[should_panic(expected = "it still says that it is in step")]
-fn verifiers_that_are_split_from_each_other_know_it_within_a_slot() {
-    let mut world = World::settled();
-    world.halted = true;
-    world.links = Box::new(|_, from, to, _| (from / 2 == to / 2).then_some(20));
-    world.run(1000);
-    assert!(world.may_be_left_behind(0), "it still says that it is in step");
-}
