@@ -312,12 +312,14 @@ async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_
 #[should_panic(expected = "it has resumed from the fork's checkpoint")]
 async fn nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork() {
     let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    let keep_none = |config: &mut verifier::Config| config.keep_blocks = Some(0);
+    join_all(verifiers.iter().map(|it| it.reconfigure(keep_none))).await;
+    join_all(verifiers.iter().map(|it| wait_until_it_answers(&rig, it))).await;
     roll_back(&rig).await;
     let beyond_the_log = fork_beyond_the_log(&rig).await;
-    hurry_checkpoints(&rig, |config| config.keep_blocks = Some(0)).await;
     // Blocks are deleted 256 at a time.
-    let first = &rig.verifiers()[0];
-    let is_past = async || first.metric("verifier_height").await > beyond_the_log + 256.0;
+    let is_past = async || verifiers[0].metric("verifier_height").await > beyond_the_log + 256.0;
     wait_for("a later section of blocks", is_past).await;
     back_up(&rig).await;
     wait_until_first_blocks_are_gone(&rig).await;
