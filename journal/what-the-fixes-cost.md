@@ -18,6 +18,20 @@ The machine had 32 virtual cores of an AMD EPYC without AVX-512 IFMA, and ran no
 Our reading is that the fixes add about 8 ms, or a fifth, to the median receipt. That rests on the warm-ups, which the host left alone, and on the stage `certified`, which is longer in every run with the fixes than in any without.
 It agrees with [the second set's timing](cost-of-the-second-fixes.md), while [the first set](cost-of-the-first-fixes.md) added nothing. The gateway also uses about an eighth more CPU time.
 
+## The later fixes alone
+
+We then timed aff6bc6d, which has the first two sets of fixes, against 0435c1f9 in the same way. Again nothing failed.
+
+| | the host kept our cores waiting | p50 receipt | p99 receipt | the gateway's CPU seconds a MB |
+|---|---|---|---|---|
+| aff6bc6d, warm-up | 4 s | 49.6 ms | 305 ms | 0.92 |
+| aff6bc6d | 13, 53 and 1 s | 52.5, 58.4 and 49.3 ms | 317, 405 and 276 ms | 0.94, 1.02 and 0.93 |
+| 0435c1f9, warm-up | 13 s | 53.4 ms | 327 ms | 1.06 |
+| 0435c1f9 | 119, 7 and 5 s | 93.3, 52.5 and 55.2 ms | 2,657, 328 and 301 ms | 1.01, 1.07 and 1.00 |
+
+The later median, 55 ms, lies within the earlier range, so no cost is shown. The quiet runs suggest up to 3 ms, which would make about 10 ms in all, and that the gateway's extra CPU time comes from these fixes.
+The fixes after 0435c1f9 are in neither timing.
+
 ## The fixes that touch the write path
 
 They were timed only together.
