@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
+use protocol::Profile;
 use rig::{Ran, binary, free_ports, small_profile};
 use tokio::process::Command;
 
@@ -232,4 +233,28 @@ async fn a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old() {
         echo restored: $(ls unsure) and $(ls out)";
     let printed = after_a_move(script).await;
     assert!(printed.ends_with("restored: failed stays and stays"), "{printed}");
+}
+
+/// See `journal/bug-shards-number-versions-apart.md`.
+#[tokio::test]
+#[should_panic(expected = "a later receipt for this name from another tenant or gateway")]
+async fn a_file_is_saved_at_a_new_shard_just_after_the_old() {
+    let home = tempfile::tempdir().unwrap();
+    let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
+    list_machines(home.path(), "localhost", &shards.concat());
+    // No window ends during the test, so each gateway numbers from its start.
+    let profile = Profile { window_slots: 900, ..small_profile() };
+    fs::write(home.path().join("profile.toml"), toml::to_string(&profile).unwrap()).unwrap();
+    let script = r#"
+        lanternvault layout write machines.toml --dir net
+        trap 'kill $(cat net/*/pid)' EXIT
+        at() ( . net/shards/$1/env; shift; lanternvault "$@" --receipts kept --tenant lab )
+        sh net/hosts/localhost.sh
+        lanternvault layout open machines.toml --dir net
+        kill -9 $(cat net/gateway-1/pid)
+        at new put profile.toml s3://lab/
+        grep gateway-1 net/hosts/localhost.sh | sh
+        lanternvault layout open machines.toml --dir net
+        for shard in old new; do at $shard put machines.toml s3://lab/; done"#;
+    shell(home.path(), script).await.ok();
 }
