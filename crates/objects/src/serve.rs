@@ -237,6 +237,7 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "overdue_entries", window, store.retention => keep_overdue_entries, store.leadership);
     repeat!(jobs, "unread_files", window, store.retention => keep_unread_files, store.leadership);
     repeat!(jobs, "review", window, store.retention => review_files, store.leadership);
+    repeat!(jobs, "new_credit", slot, store.retention => spend_new_credit);
     let rescue = Arc::new(Rescue::new(store.retention.clone()));
     repeat!(jobs, "rescue", window, rescue => run_once);
     repeat!(jobs, "buckets", window, store.retention => refresh_buckets, store.leadership);

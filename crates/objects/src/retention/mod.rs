@@ -25,7 +25,7 @@ use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
 use protocol::{Claim, Profile, Window};
-use tenants::Roster;
+use tenants::{Roster, Tenants};
 
 use self::renewal::RenewalMetrics;
 pub(crate) use self::rescue::Rescue;
@@ -59,6 +59,8 @@ pub struct Retention {
     next_look_at_sectors: Mutex<Window>,
     /// No write from this serial on was begun while the catalogue had a gap.
     defaults_known_from: OnceLock<Serial>,
+    /// The tenants as they were when their new credit was last looked for.
+    last_tenants: Mutex<Arc<Tenants>>,
     renewals: RenewalMetrics,
     /// The requests for one file's seal share its move.
     moves: Cache<i64, Result<Claim, Failure>>,
@@ -90,6 +92,7 @@ impl Retention {
             writes: writes.clone(),
             next_look_at_sectors: Mutex::default(),
             defaults_known_from: OnceLock::new(),
+            last_tenants: Mutex::new(handles.roster.now().unwrap_or_default()),
             renewals: RenewalMetrics::registered(registry),
             moves: Cache::new(handles.profile.slot()),
         }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalogue::{Intent, Reservation, Tried};
+use daemon::lock;
 use futures::{StreamExt, stream};
 use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, Renewed, now_ms};
@@ -68,8 +69,9 @@ impl Retention {
     ) -> Result<(), Failure> {
         self.writes.change_settings(&bucket, authority, |it| it.renewal_off = !is_on).await?;
         if is_on {
-            let retention = self.clone();
-            let renewing = tokio::spawn(async move { retention.renew_if_overdue(bucket).await });
+            let (retention, now) = (self.clone(), self.leadership.window());
+            let renewing =
+                tokio::spawn(async move { retention.renew_if_overdue(bucket, now).await });
             let outcome = timeout(REQUEST_TIMEOUT, renewing).await;
             if !matches!(outcome, Ok(Ok(Ok(())))) {
                 tracing::warn!(?outcome, "cannot renew a bucket whose renewal was switched on yet");
@@ -79,8 +81,32 @@ impl Retention {
         Ok(())
     }
 
-    async fn renew_if_overdue(self: &Arc<Self>, bucket: Bucket) -> Result<(), Failure> {
-        let now = self.leadership.window();
+    /// Renews the overdue files of tenants that have just been given credit, since the next pass of
+    /// the other jobs may come after a grace period's end. What fails here is left to those jobs.
+    pub(crate) async fn spend_new_credit(self: &Arc<Self>) -> Result<(), Failure> {
+        let Ok(tenants) = self.roster.now() else { return Ok(()) };
+        let before = lock(&self.last_tenants).clone();
+        let has_more = |name: &str| tenants.credit_of(name) > before.credit_of(name);
+        if !self.leadership.is_leader() || Arc::ptr_eq(&tenants, &before) {
+            return Ok(());
+        }
+        let mut outcomes = Vec::new();
+        if tenants.names().any(has_more) {
+            let now = self.network.time().await?.window;
+            let mut buckets = self.catalogue.buckets_due_by(self.schedule.overdue_by(now)).await?;
+            buckets.retain(|bucket| has_more(&bucket.tenant));
+            let each = stream::iter(buckets).map(|it| Box::pin(self.renew_if_overdue(it, now)));
+            outcomes = each.buffer_unordered(BUCKETS_AT_ONCE).collect().await;
+        }
+        *lock(&self.last_tenants) = tenants;
+        outcomes.into_iter().collect()
+    }
+
+    async fn renew_if_overdue(
+        self: &Arc<Self>,
+        bucket: Bucket,
+        now: Window,
+    ) -> Result<(), Failure> {
         let overdue_by = self.schedule.overdue_by(now);
         for has_lapsed in [false, true] {
             let files = self.catalogue.due_after(bucket.clone(), has_lapsed, overdue_by, None);

@@ -5,7 +5,7 @@ use metadata::names::Serial;
 use metadata::{File, Metadata};
 use protocol::{Quote, Window};
 
-use super::renewals::{claim_of, until};
+use super::renewals::{claim_of, make_due, until};
 use super::*;
 
 fn held() -> Lock {
@@ -239,4 +239,30 @@ async fn a_rebuild_without_the_usage_file_keeps_the_charge_for_a_file_that_has_e
     standin.change(|world| _ = world.forgotten.insert(sector));
     let rebuilt = async |store: &Store| quote(store).await.spent;
     assert_eq!(run(&standin, &elsewhere.join("gateway"), rebuilt).await, spent);
+}
+
+#[tokio::test]
+async fn credit_that_arrives_in_the_last_window_of_grace_saves_a_file() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let (price, sector) = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let price = save(store, "file", 5, Lock::default()).await;
+        leave_only(Credits::ZERO, store, folder.path()).await;
+        (price, claim_of(store, "file").await.record.place.sector)
+    })
+    .await;
+    make_due(&standin);
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    run(&standin, &home, async |store| {
+        // The jobs then have had their pass, and the next is ten minutes away.
+        until("a grace period", async || site.count("dues WHERE lapsed = 1") == Some(1)).await;
+        let ends = || standin.world.borrow().sectors[&sector].ends;
+        let (last, spent) = (ends(), quote(store).await.spent);
+        standin.change(|world| world.window = last);
+        store.roster.edit(|tenants| tenants.credit("lab", price)).unwrap();
+        until("the file's renewal", async || ends() > last).await;
+        until("its charge", async || quote(store).await.spent == spent + price).await;
+    })
+    .await;
 }
