@@ -9,6 +9,8 @@
 **The fix.** The gateway's quote now says if a file that the lab could pay for is overdue, which on `production` is three months before its date. That needs no record of why renewals fail, so every gateway on the catalogue says it.
 The commands that warn of short credit then warn, as do `audit` and the lab's page, and the report says `overdue`.
 
-**The test** is `a_lab_with_credit_is_told_while_the_gateway_fails_to_renew_its_files`.
+A second model's review found that this left out locked versions, whose price is set aside and so was not among the lab's dues. They now count too, whatever the balance.
 
-**The cost.** A report's `renewal` has one more value. A lab is also warned if the gateway keeps its files but cannot charge for them, as while a sector is unread.
+**The tests** are `a_lab_with_credit_is_told_while_the_gateway_fails_to_renew_its_files` and `a_lab_is_told_while_the_gateway_fails_to_renew_a_locked_file`.
+
+**The cost.** A report's `renewal` has one more value. A lab is also warned if the gateway keeps its files but cannot charge for them, as while a sector is unread, and for up to a window after it has locked a file that was overdue. A quote takes one more query.

@@ -59,6 +59,12 @@ impl Schedule {
         now.after(self.lead.div_ceil(2))
     }
 
+    /// Whether a file that is paid for until this window shows that renewals are failing. With a very
+    /// short term, one is overdue before the job has had its turn.
+    pub fn is_neglected(&self, paid: Window, now: Window) -> bool {
+        paid <= self.overdue_by(now) && paid.after(2) <= self.due_by(now)
+    }
+
     /// When to look again at what is not overdue now, with time to spare before any of it ends.
     pub fn next_look(&self, now: Window) -> Window {
         now.after(self.lead / 8)
@@ -137,11 +143,9 @@ impl Schedule {
             }
         });
         let renewal_ms = calendar.end_of(now.after(self.step)).0 - calendar.end_of(now).0;
-        // With a very short term, a file is overdue before the job has had its turn.
-        let is_overdue =
-            |paid: &Window| *paid <= self.overdue_by(now) && paid.after(2) <= self.due_by(now);
         let earliest = dues.iter().map(|due| due.0).min().filter(|_| reserve <= balance);
-        let overdue = earliest.filter(is_overdue).map(|paid| calendar.end_of(paid));
+        let overdue =
+            earliest.filter(|paid| self.is_neglected(*paid, now)).map(|paid| calendar.end_of(paid));
         Outlook { renewal_price, renewal_s: renewal_ms / 1000, reserve, limit, overdue }
     }
 

@@ -33,6 +33,15 @@ impl Catalogue {
         self.db.read(move |db| all(db, sql, (window.0,), bucket)).await
     }
 
+    /// The least paid time among those of a tenant's versions whose locks need their renewal.
+    pub async fn least_paid_of_locked(&self, tenant: String) -> Result<Option<Window>> {
+        let sql =
+            "SELECT coalesce((SELECT min(paid) FROM due_totals WHERE bucket = -buckets.id), 0)
+                   FROM buckets WHERE tenant = ?1";
+        let read = move |db: Db| all(db, sql, (&tenant,), |row| row.get::<Window>(0));
+        Ok(self.db.read(read).await?.into_iter().filter(|paid| *paid > Window(0)).min())
+    }
+
     /// The next few of those versions that are not known to last beyond that window.
     pub async fn locks_ending_by(
         &self,

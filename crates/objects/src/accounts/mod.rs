@@ -165,8 +165,13 @@ impl Accounts {
     async fn outlook(&self, tenant: &str, taken: Taken) -> Result<Outlook, Failure> {
         let Some(calendar) = self.leadership.calendar() else { return Ok(Outlook::default()) };
         let (dues, balance) = (self.dues(tenant).await?, self.balance(tenant, taken)?);
-        let mut outlook =
-            self.schedule.outlook(&dues, balance, self.leadership.window(), &calendar);
+        let now = self.leadership.window();
+        let mut outlook = self.schedule.outlook(&dues, balance, now, &calendar);
+        // These are renewed whatever the balance is.
+        let locked = self.catalogue.least_paid_of_locked(tenant.into()).await?;
+        let locked = locked.filter(|paid| self.schedule.is_neglected(*paid, now));
+        outlook.overdue =
+            outlook.overdue.into_iter().chain(locked.map(|paid| calendar.end_of(paid))).min();
         // A legal hold can run up a debt, which new credit pays first.
         let debt = taken.total().saturating_sub(self.roster.now()?.credit_of(tenant).0);
         outlook

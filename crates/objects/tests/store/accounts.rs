@@ -266,3 +266,26 @@ async fn credit_that_arrives_in_the_last_window_of_grace_saves_a_file() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_lab_is_told_while_the_gateway_fails_to_renew_a_locked_file() {
+    let (standin, folder) = start(3).await;
+    let home = folder.path().join("gateway");
+    let sector = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        save(store, "file", 5, held()).await;
+        assert_eq!(quote(store).await.outlook.overdue, None);
+        claim_of(store, "file").await.record.place.sector
+    })
+    .await;
+    standin.change(|world| {
+        world.unrenewable.insert(sector);
+        world.window = Window(standin.genesis.profile.term_windows - 1);
+    });
+    run(&standin, &home, async |store| {
+        assert!(quote(store).await.outlook.overdue.is_some(), "the lab is not told");
+        standin.change(|world| world.unrenewable.clear());
+        until("the renewal", async || quote(store).await.outlook.overdue.is_none()).await;
+    })
+    .await;
+}

@@ -50,7 +50,9 @@ pub(super) async fn add_to(
     for file in files {
         file.lock = locks.remove(&(file.url.clone(), file.version.clone().unwrap_or_default()));
         let outlasts_payment = |lock: &Lock| lock.legal_hold || lock.until > file.paid_until;
-        if file.lock.as_ref().is_some_and(outlasts_payment) {
+        if file.lock.as_ref().is_some_and(outlasts_payment)
+            && !matches!(file.renewal, Renewal::Overdue)
+        {
             file.renewal = Renewal::Locked;
         }
     }
