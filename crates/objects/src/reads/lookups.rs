@@ -99,11 +99,12 @@ impl Reads {
     }
 
     /// Clients resume what is listed. So it leaves out the uploads that an unread sector may have
-    /// ended, which cannot be completed.
+    /// ended, which cannot be completed, and those that one which was given up may have.
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {
         let incomplete = self.catalogue.incomplete();
         let mut page = self.catalogue.list_uploads(query).await?;
         page.items.retain(|upload| !incomplete.is_some_and(|it| it.may_supersede(upload.serial)));
+        page.items.retain(|upload| !self.catalogue.predates_a_loss(upload.serial));
         Ok(page)
     }
 

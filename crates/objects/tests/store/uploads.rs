@@ -333,3 +333,33 @@ async fn without_credit_a_limited_key_can_send_only_what_may_be_a_resend() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn an_old_catalogue_offers_no_aborted_upload_whether_or_not_the_abort_is_given_up() {
+    for is_given_up in [false, true] {
+        let (standin, folder) = start(3).await;
+        let home = folder.path().join("first");
+        let aborted = run(&standin, &home, async |store| {
+            write(store, "", Kind::Bucket, None).await;
+            begin(store).await
+        })
+        .await;
+        shell(folder.path(), "cp -r first old");
+        let sector = run(&standin, &home, async |store| {
+            store.writes.abort_upload("lab", aborted, &Authority::default()).await.unwrap();
+            write(store, "other", fixtures::file(), Some(b"some bytes")).await;
+            claim_of(store, "other").await.record.place.sector
+        })
+        .await;
+        let lost_sectors = Vec::from_iter(is_given_up.then_some(sector));
+        standin.change(|world| world.lost.extend(&lost_sectors));
+        let options = Options { lost_sectors, ..options_in(&folder.path().join("old")) };
+        run_with(&standin, options, async |store| {
+            let new = begin(store).await;
+            let page = store.reads.list_uploads(Query::all(name().bucket)).await.unwrap();
+            let listed = Vec::from_iter(page.items.into_iter().map(|it| it.serial));
+            assert_eq!(listed, [new], "given up: {is_given_up}");
+        })
+        .await;
+    }
+}
