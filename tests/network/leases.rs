@@ -8,7 +8,7 @@ use bytes::Bytes;
 use client::Network;
 use futures::future::join_all;
 use net::Router;
-use protocol::calls::history::{ShowStamp, Stamp};
+use protocol::calls::history::{HasBlock, ShowStamp, Stamp};
 use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Leeway};
 use protocol::{Peer, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
@@ -335,6 +335,23 @@ async fn but_they_serve_none_from_an_old_copy_of_it() {
         paused.iter().for_each(Process::resume);
     });
     assert_eq!(answer.unwrap(), late);
+}
+
+#[tokio::test]
+async fn nor_from_one_that_ran_on_a_fork() {
+    let rig = Setup { gateways: 2, ..three_nodes() }.start().await;
+    let (gateways, _halt) = (rig.gateways(), save_at_both_and_halt(&rig, async || ()).await);
+    join_all(gateways.iter().map(Process::kill)).await;
+    let blocks = Vec::from_iter((0..4).map(|_| HasBlock { height: 1, block: [1; 32] }));
+    let sql = format!("UPDATE head SET last_blocks = x'{}'", hex::encode(codec::encode(&blocks)));
+    gateway::run_sql(&config(&rig), &sql).unwrap();
+    join_all(gateways.iter().map(Process::restart)).await;
+    let count = |words| gateways.iter().map(|it| it.log().matches(words).count()).sum::<usize>();
+    let goes_on_refusing = async || {
+        assert_eq!(count("so reads are served"), 0, "it serves from the fork's catalogue");
+        count("this catalogue ran on a fork") >= 12
+    };
+    wait_for("refusals", goes_on_refusing).await;
 }
 
 const WAITING: &str = "writes wait until that has run out";

@@ -10,7 +10,6 @@ use futures::future::OptionFuture;
 use protocol::LeaseId;
 
 use crate::Store;
-use crate::context::ASK_TIMEOUT;
 use crate::failure::CatchUpError;
 use crate::retention::Rescue;
 
@@ -184,18 +183,8 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
     let Some(held) = store.handles.catalogue.witnessed_lease(witness).await? else {
         return Ok(false);
     };
-    let blocks = store.handles.catalogue.last_blocks().await?;
-    let is_forked = async {
-        tokio::select! {
-            biased;
-            said = store.handles.network.are_of_a_fork(blocks, ASK_TIMEOUT) => {
-                said.map_err(CatchUpError::AheadOfLedger)
-            }
-            // The verifiers that are left may never get the last block, and reads must go on.
-            () = store.leadership.until_halted() => Ok(false),
-        }
-    };
-    let (current, is_forked) = tokio::try_join!(store.leadership.current_lease(), is_forked)?;
+    let (current, is_forked) =
+        tokio::try_join!(store.leadership.current_lease(), store.leadership.is_known_as_a_fork())?;
     if is_forked {
         return Ok(false);
     }

@@ -5,6 +5,7 @@ use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation};
 
 use super::Leadership;
 use crate::context::ASK_TIMEOUT;
+use crate::failure::CatchUpError;
 
 impl Leadership {
     /// Returns once the ledger seems halted, under a lease whose writes are all in the catalogue.
@@ -19,6 +20,7 @@ impl Leadership {
             let vouched = self.catalogue.vouched_lease(witness, living.map(|it| it.id).collect());
             if let Ok(Some(lease)) = vouched.await
                 && said.lease == Some(lease)
+                && matches!(self.is_known_as_a_fork().await, Ok(false))
             {
                 _ = self.reading_under.set(lease);
                 return;
@@ -26,9 +28,13 @@ impl Leadership {
         }
     }
 
-    pub(crate) async fn until_halted(&self) {
-        while self.last_said().is_none_or(|it| it.currency != Currency::Aged) {
-            self.next_members().await;
+    /// Whether the verifiers say that the catalogue ran on a fork. In a halt, those that are left may
+    /// never get its last blocks, and reads must go on.
+    pub(crate) async fn is_known_as_a_fork(&self) -> Result<bool, CatchUpError> {
+        let blocks = self.catalogue.last_blocks().await?;
+        match self.network.are_of_a_fork(blocks, ASK_TIMEOUT).await {
+            Err(_) if self.last_said().is_some_and(|it| it.currency == Currency::Aged) => Ok(false),
+            said => said.map_err(CatchUpError::AheadOfLedger),
         }
     }
 
