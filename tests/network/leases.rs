@@ -262,6 +262,22 @@ async fn a_gateway_that_is_put_back_notices_although_every_verifier_has_restarte
     assert!(!gateway.log().contains("so reads are served"), "an old catalogue is taken for whole");
 }
 
+#[tokio::test]
+async fn a_catalogue_that_is_put_back_is_not_taken_for_a_snapshot_of_the_machine() {
+    let rig = three_nodes().start().await;
+    let (backup, bytes) = (rig.path("backup"), random_bytes(1000));
+    rig.restart_gateway(|gateway| copy_files(&gateway.data_dir, &backup)).await;
+    rig.wait_for_gateway().await;
+    rig.save("key", &bytes).await;
+    rig.restart_gateway(|gateway| {
+        gateway.empty_data_dir();
+        copy_files(&backup, &gateway.data_dir);
+    })
+    .await;
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), bytes);
+    assert!(!rig.gateways()[0].log().contains("put back to a snapshot"), "a false alarm");
+}
+
 fn witness_of(gateway: &Process) -> PathBuf {
     let open_files = fs::read_dir(format!("/proc/{}/fd", gateway.pid().unwrap().as_raw_nonzero()));
     let mut paths = open_files.unwrap().filter_map(|it| it.ok()?.path().read_link().ok());

@@ -222,6 +222,8 @@ pub enum CatchUpError {
         "this machine was put back to a snapshot, so the gateway must catch up before it answers"
     )]
     PutBack,
+    #[error("an earlier run had this one's number, as happens when a catalogue is restored")]
+    NumberInUse,
 }
 
 /// Why reading back had to stop. No such cause says anything about a sector.

@@ -70,8 +70,9 @@ impl Store {
         note_duplicates(self);
         let own_witness = witness.as_ref().and_then(|it| it.try_clone().ok());
         let until_put_back = async {
-            self.leadership.until_put_back().await;
+            let why = self.leadership.until_put_back().await;
             insist(|| async { own_witness.as_ref().map_or(Ok(()), Witness::dismiss) }).await;
+            why
         };
         let working = async {
             match catch_up(self, open, witness).await {
@@ -88,7 +89,7 @@ impl Store {
             why = working => why,
             () = self.leadership.send_heartbeats() => "the other gateways took this one for dead",
             why = self.until_catalogue_is_lost() => why,
-            () = until_put_back => "its machine was put back to a snapshot",
+            why = until_put_back => why,
         }
     }
 

@@ -19,7 +19,15 @@ use crate::failure::CatchUpError;
 #[derive(Default)]
 pub(super) struct Stamps {
     latest: Mutex<Latest>,
-    is_put_back: watch::Sender<bool>,
+    surprise: watch::Sender<Option<Surprise>>,
+}
+
+/// What it means that a verifier holds a stamp which this run has not made.
+#[derive(Clone, Copy)]
+enum Surprise {
+    /// Our very first stamp met it. A catalogue that is put back gives out its runs' numbers again.
+    NumberInUse,
+    PutBack,
 }
 
 #[derive(Default)]
@@ -37,10 +45,14 @@ impl Leadership {
         let others = self.network.show_stamp(shown, ASK_TIMEOUT).await?;
         let mut latest = lock(&self.stamps.latest);
         if others.iter().any(|it| it.count == shown.count || latest.rules_out(it)) {
-            self.stamps.is_put_back.send_replace(true);
+            let is_first = latest.count == 0 && !latest.is_accepted;
+            let surprise = if is_first { Surprise::NumberInUse } else { Surprise::PutBack };
+            self.stamps.surprise.send_modify(|first| _ = first.get_or_insert(surprise));
         }
-        if *self.stamps.is_put_back.borrow() {
-            return Err(CatchUpError::PutBack);
+        match *self.stamps.surprise.borrow() {
+            Some(Surprise::NumberInUse) => return Err(CatchUpError::NumberInUse),
+            Some(Surprise::PutBack) => return Err(CatchUpError::PutBack),
+            None => {}
         }
         latest.is_accepted |= latest.count == shown.count;
         Ok(())
@@ -58,8 +70,13 @@ impl Leadership {
         Ok(Stamp { run: self.run.number(), count: latest.count, nonce: latest.nonce })
     }
 
-    pub(crate) async fn until_put_back(&self) {
-        _ = self.stamps.is_put_back.subscribe().wait_for(|is_so| *is_so).await;
+    /// Returns why the run must end.
+    pub(crate) async fn until_put_back(&self) -> &'static str {
+        _ = self.stamps.surprise.subscribe().wait_for(Option::is_some).await;
+        match *self.stamps.surprise.borrow() {
+            Some(Surprise::NumberInUse) => "an earlier run had its number",
+            _ => "its machine was put back to a snapshot",
+        }
     }
 
     /// Dismisses a witness whose last run went further than it has noted.
