@@ -479,6 +479,25 @@ async fn so_is_one_that_has_a_copy_of_the_tenants_folder_or_a_bare_mount_point()
 }
 
 #[tokio::test]
+async fn so_is_one_whose_copy_of_the_tenants_folder_is_kept_fresh() {
+    let rig = pair(false).await;
+    let (stray, ours, copy) =
+        (&rig.gateways()[1], config(&rig).tenants_file, rig.path("tenants.toml"));
+    fs::copy(&ours, &copy).unwrap();
+    let count = |words| stray.log().matches(words).count();
+    let (starts, complaints) = (count("caught up"), count("another `shared_dir`"));
+    stray.reconfigure(|config: &mut gateway::Config| config.tenants_file = copy.clone()).await;
+    let complains = async || {
+        // As rsync does it.
+        fs::copy(ours.with_extension("id"), rig.path("fresh")).unwrap();
+        fs::rename(rig.path("fresh"), copy.with_extension("id")).unwrap();
+        assert_eq!(count("caught up"), starts, "it serves from a copy");
+        count("another `shared_dir`") > complaints + 8
+    };
+    wait_for("complaints", complains).await;
+}
+
+#[tokio::test]
 async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     let (rig, early, late) = (pair(false).await, random_bytes(1000), random_bytes(1000));
     let ([first, second], others) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.s3_at(1));

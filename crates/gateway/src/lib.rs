@@ -5,6 +5,7 @@
 //! packing, sectors), and its receipt ends in the [`catalogue`].
 
 mod config;
+mod folder_ids;
 mod run;
 mod sharing;
 

@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::sharing::read_ids;
+use crate::folder_ids::FolderIds;
 use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
@@ -118,7 +118,8 @@ async fn serve(
     stop: &CancellationToken,
 ) -> Result<&'static str, Error> {
     config.check_shared_dir_is_mounted()?;
-    let newcomer = config.newcomer(owner).map_err(Error::Shared)?;
+    let folder_ids = config.new_folder_ids();
+    let newcomer = config.newcomer(owner, &folder_ids).map_err(Error::Shared)?;
     let mut registry = daemon::registry();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
@@ -191,7 +192,7 @@ async fn serve(
     }
     if !config.is_alone() {
         store.share_marks(&witness);
-        report_folders(config, &store, &mut jobs);
+        report_folders(folder_ids, &store, &mut jobs);
     }
     let why = tokio::select! {
         why = store.serve(&mut jobs, catalogue_witness, || server.open(store.clone())) => why,
@@ -205,11 +206,12 @@ async fn serve(
 }
 
 /// Lets a gateway that starts learn whether it has our folders.
-fn report_folders(config: &Config, store: &Arc<Store>, jobs: &mut Jobs) {
-    let shared = (config.id_files(), store.clone());
+fn report_folders(ids: FolderIds, store: &Arc<Store>, jobs: &mut Jobs) {
+    let shared = (ids, store.clone());
     jobs.repeat("folders", FOLDERS_INTERVAL, move || {
-        let (files, store) = shared.clone();
-        async move { store.report_folders(daemon::blocking(move || read_ids(&files)).await?).await }
+        let (ids, store) = shared.clone();
+        let read = if store.has_caught_up() { FolderIds::read } else { FolderIds::read_with_ours };
+        async move { store.report_folders(daemon::blocking(move || read(&ids)).await?).await }
     });
 }
 

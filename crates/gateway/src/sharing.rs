@@ -1,8 +1,8 @@
 //! What follows from a configuration for the gateways that share a catalogue.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use catalogue::{Link, Newcomer, Site, Witness};
@@ -10,6 +10,7 @@ use daemon::{FileError, Mounts};
 use tempfile::NamedTempFile;
 
 use crate::Config;
+use crate::folder_ids::FolderIds;
 
 const OWNER_FILE: &str = "folder.owner";
 
@@ -52,24 +53,24 @@ impl Config {
         if self.is_alone() { Witness::of(&name) } else { Witness::of_one_among_several(&name) }
     }
 
-    pub(crate) fn newcomer(&self, owner: &str) -> io::Result<Newcomer> {
+    pub(crate) fn newcomer(&self, owner: &str, ids: &FolderIds) -> io::Result<Newcomer> {
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let post = format!("{} {} {}", host.trim(), self.listen, self.data_dir.display());
         let mut folders = String::new();
         if !self.is_alone() {
             DirBuilder::new().recursive(true).mode(0o700).create(self.shared_dir())?;
             if !self.read_only {
-                self.id_files().iter().try_for_each(|file| write_new_id(file))?;
-                folders = read_ids(&self.id_files())?;
+                folders = ids.read_with_ours()?;
             }
         }
         Ok(Newcomer { owner: owner.into(), post, folders })
     }
 
-    /// Each start writes new ids into these files. A gateway that then reads the same has the same
-    /// folders, by whatever path, and not copies of them.
-    pub(crate) fn id_files(&self) -> [PathBuf; 2] {
-        [self.shared_dir().join("folder.id"), self.tenants_file.with_extension("id")]
+    pub(crate) fn new_folder_ids(&self) -> FolderIds {
+        FolderIds::new([
+            self.shared_dir().join("folder.id"),
+            self.tenants_file.with_extension("id"),
+        ])
     }
 
     /// Fails if `shared_dir` is unused only because its file system is not mounted.
@@ -100,17 +101,6 @@ fn check_mounted(folder: &Path, sign_of_use: &str, mounts: &Mounts) -> Result<()
     }
     mounts.note(folder);
     Ok(())
-}
-
-/// It is written in place, so that a gateway can start on a full disk.
-fn write_new_id(file: &Path) -> io::Result<()> {
-    let mut file =
-        File::options().write(true).create(true).truncate(false).mode(0o600).open(file)?;
-    file.write_all(hex::encode(rand::random::<[u8; 16]>()).as_bytes())
-}
-
-pub(crate) fn read_ids(files: &[PathBuf]) -> io::Result<String> {
-    files.iter().map(|file| fs::read(file).map(hex::encode)).collect()
 }
 
 /// Returns what the first writer wrote.

@@ -46,6 +46,11 @@ impl Store {
         });
     }
 
+    /// Whether this run takes writes yet.
+    pub fn has_caught_up(&self) -> bool {
+        !self.handles.catalogue.is_doubting()
+    }
+
     /// Brings this run's [`catalogue::Newcomer::folders`] up to date.
     pub async fn report_folders(&self, folders: String) -> Result<(), CatalogueError> {
         let ours = self.handles.run;
