@@ -218,3 +218,25 @@ async fn a_gateway_takes_no_write_in_the_tick_in_which_it_took_the_key() {
     wait_for("the gateway to take writes", async || starts() > earlier).await;
     assert!(tick().await > fresh, "it counts from a tick that has yet to come");
 }
+
+/// See `journal/open-headers-while-unread.md`.
+#[tokio::test]
+#[should_panic(expected = "it seems to have no tags")]
+async fn a_read_by_version_counts_the_tags_or_fails_while_a_sector_is_unread() {
+    let rig = three_nodes().start().await;
+    let claim = rig.save("key", &random_bytes(1000)).await.claim;
+    let tagging = "--tagging=TagSet=[{Key=run,Value=17}]";
+    s3api_at(&rig, 0, &["put-object-tagging", "--key=key", tagging]).await.ok();
+    let version = format!("--version-id={}", protocol::VersionId(claim.entry.label.version));
+    let seems_untagged = async || {
+        let head = s3api_at(&rig, 0, &["head-object", "--debug", "--key=key", &version]).await;
+        head.succeeded && !head.stderr.contains("'x-amz-tagging-count'")
+    };
+    assert!(!seems_untagged().await);
+    join_all(rig.nodes().iter().map(Process::kill)).await;
+    let (gateway, sector) = (&rig.gateways()[0], claim.record.place.sector.0);
+    let gap = format!("INSERT INTO gaps VALUES ({sector}, 0, 1, 0, {})", i64::MAX);
+    gateway::run_sql(&gateway.config(), &gap).unwrap();
+    wait_for("the gap", async || gateway.metric(UNREAD_SECTORS).await > 0.0).await;
+    assert!(!seems_untagged().await, "it seems to have no tags");
+}

@@ -438,3 +438,61 @@ async fn a_rebuild_doubts_no_entry_that_was_saved_again_just_before_a_crash() {
     })
     .await;
 }
+
+/// See `journal/bug-upgrade-closed-public-buckets.md`.
+#[tokio::test]
+#[should_panic(expected = "a needless doubt")]
+async fn a_catalogue_from_an_earlier_release_doubts_nothing_although_it_lists_no_file() {
+    let (standin, folder) = start(3).await;
+    let [home, tenants] = ["gateway", "kept"].map(|name| folder.path().join(name));
+    copy_files(folder.path(), &tenants);
+    standin.change(|it| it.window = protocol::Window(2 * standin.genesis.profile.term_windows));
+    let settings = Kind::Settings(Settings { public_acl: true, ..Settings::default() }.into());
+    run(&standin, &home, async |store| write(store, "", settings, None).await).await;
+    copy_files(&tenants, folder.path());
+    Site::Sqlite(home.join("catalogue.sqlite")).run_sql("UPDATE head SET served_in = 0").unwrap();
+    run(&standin, &home, async |store| {
+        let shown = store.reads.settings_to_show(&fixtures::bucket()).await;
+        assert!(!matches!(shown, Err(Failure::SettingsInDoubt)), "a needless doubt");
+    })
+    .await;
+}
+
+/// See `journal/open-usage-of-a-fork.md`.
+#[tokio::test]
+#[should_panic(expected = "a lab pays for a file that was lost with the fork")]
+async fn a_rebuild_takes_no_charge_from_the_usage_file_of_a_fork() {
+    let ((fork, folder), (standin, _)) = (start(3).await, start(3).await);
+    let forked = folder.path().join("forked");
+    run(&fork, &forked, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let usage =
+        folder.path().join(format!("usage-{}.json", SecretKey::from_seed([7; 32]).public()));
+    let has_it =
+        async || std::fs::read_to_string(&usage).is_ok_and(|it| it.contains("\"versions\":1"));
+    run(&fork, &forked, async |_| until("a usage file", has_it).await).await;
+    let rebuilt = async |store: &Store| contents(store, &[]).await.1;
+    let spent = run(&standin, &folder.path().join("emptied"), rebuilt).await;
+    assert_eq!(spent, Credits::ZERO, "a lab pays for a file that was lost with the fork");
+}
+
+/// These verifiers go on saying that they are in step, as real ones do for 3 s. See
+/// `journal/bug-ready-in-a-halt.md`.
+#[tokio::test]
+#[should_panic(expected = "it is ready in a halt")]
+async fn a_gateway_is_not_ready_in_a_halt_that_the_verifiers_have_yet_to_notice() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        let is_ready = async || store.leadership.is_ready().await.unwrap();
+        until("readiness", is_ready).await;
+        standin.change(|world| world.halted = true);
+        for _ in 0..100 {
+            assert!(!is_ready().await, "it is ready in a halt");
+            tokio::time::sleep(standin.genesis.profile.slot()).await;
+        }
+    })
+    .await;
+}
