@@ -18,5 +18,6 @@ A gateway that is given a stamp which it does not remember making answers nothin
 **The cost.** Each confirmation takes one signature, and one more call to each verifier beside the first. A verifier keeps up to 64 stamps for each caller.
 
 **What remains.** Reads must go on with f+1 verifiers, so only the first f+1 replies count. The return goes unnoticed if each of those lies, runs release 0.2, has restarted since the gateway's last stamp, or heard nothing from it after the snapshot.
+A start could distrust its catalogue whenever no verifier holds a stamp of its last run. But every restart of the verifiers would then cost it its reads in a halt, and a process that is resumed makes no start. The verifiers would have to sync each stamp before they reply, up to 50 times a second for each gateway, and every request would wait for that. Neither has been built, and neither helps against liars.
 So after such a return it is still safest to stop the gateway before it takes requests, and give it an empty catalogue.
 `a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted` is expected to fail.

@@ -11,4 +11,6 @@ Dating every catalogue by its migration was rejected, since an old backup would 
 
 **The test** is `nor_does_one_from_an_earlier_release_that_has_saved_a_file_within_a_term`.
 
-**The cost.** One query at such a start. A catalogue that lists no paid file at all is still doubted.
+**The cost.** One query at such a start.
+
+**What remains.** A catalogue that lists no paid file at all is still doubted, since nothing in it gives a date. Its tenants must then make their empty buckets and set their settings again. `a_catalogue_from_an_earlier_release_doubts_nothing_although_it_lists_no_file` is expected to fail.
