@@ -43,7 +43,9 @@ If f+1 are not, it answers nothing, leaves the lease alone, and logs that the ca
 
 **The test** is `a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied`.
 
-An independent tester, a model, then showed that a lone gateway whose witness vouched for its catalogue served reads before that check, and went on. It now asks before it opens, unless the ledger is halted. The test is `nor_does_one_that_is_as_its_gateway_left_it`.
+An independent tester, a model, then showed that a lone gateway whose witness vouched for its catalogue served reads before that check, and went on. It now asks before it opens. The test is `nor_does_one_that_is_as_its_gateway_left_it`.
+A second model's review found that gateways which share a catalogue still opened it in a halt, even after they had been told of the fork. They now ask too, and the test is `nor_from_one_that_ran_on_a_fork`.
+The verifiers that are left in a halt may never get the catalogue's last blocks. Reads then begin after 15 s without an answer, so a fork that ran ahead of a halted ledger goes unnoticed until the ledger has passed it.
 
 **The cost.** A start takes one more round trip, and the catalogue has one more column, which is written every eight slots.
 

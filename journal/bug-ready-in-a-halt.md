@@ -20,4 +20,5 @@ A yes now waits until 2f+1 verifiers have answered a question that began after t
 
 The test is `a_gateway_is_not_ready_from_the_moment_that_too_many_verifiers_have_died`. A probe now takes a round trip to the verifiers, and at the start of a halt it hangs for up to six slots. Probes share their questions, of which there are at most 50 a second.
 
-Verifiers that all answer the gateway, and not each other, still count as in step for 3 s.
+Verifiers that all answer the gateway, and not each other, still count as in step for 3 s. Until then they cannot tell a halt from a slow block. A probe could wait for a block that was begun after it came, but that takes up to a slot, which is longer than many balancers wait, and so it has not been built.
+`a_gateway_is_not_ready_in_a_halt_that_the_verifiers_have_yet_to_notice` is expected to fail.

@@ -104,3 +104,5 @@ At 3,000 a second, the midway build used up the gateway's connections, which is 
 
 It then jumped to 350 MB by minute 22 and to 395 MB by minute 25, and stayed there. The cause was not found. At minute 13, four fifths of the memory was in mimalloc's huge pages: without them a second run had 53 MB after three minutes.
 SQLite's cache of pages grows with the catalogue until it holds 64 MiB, which would explain a steady megabyte a minute for the first hour. No run was long enough to show that it stops, and nothing was changed.
+
+Neither this nor the slowing of a light tenant has a test that is expected to fail. Both are measurements that depend on the machine and its load, so no such test would fail every time.
