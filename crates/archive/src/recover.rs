@@ -1,7 +1,7 @@
 //! Finding files again, with nothing but the network and the gateway's key. An entry that names a
 //! batch which was never saved is no file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -152,6 +152,12 @@ impl Recovery {
         entries
     }
 
+    /// The lost sectors that may have held a piece of one of this sector's entries, which was
+    /// therefore taken to be no file.
+    pub fn lost_sectors_behind(&self, sector: SectorId) -> BTreeSet<SectorId> {
+        self.survey.blamed_by(sector)
+    }
+
     async fn read_segment(&self, segment: &Found) -> Result<Entries, RecoverError> {
         let batches = self.survey.batches_in(segment).await?;
         // Each read of a sealed segment costs a decode of all of it, so it is read only once.
@@ -269,10 +275,12 @@ impl Home<'_> {
         floor: SectorId,
     ) -> Result<Option<FoundBatch>, RecoverError> {
         let fills_a_segment = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
-        match &piece.batch {
-            Some(hash) => self.survey.find(hash, fills_a_segment, floor).await,
-            None => Ok(Some(self.found.clone())),
+        let Some(hash) = &piece.batch else { return Ok(Some(self.found.clone())) };
+        let found = self.survey.find(hash, fills_a_segment, floor).await?;
+        if found.is_none() {
+            self.survey.note_missing_piece(&self.found.segment, floor);
         }
+        Ok(found)
     }
 
     async fn read_spill(&self, spill: &Part) -> Result<Option<Entry>, RecoverError> {

@@ -37,6 +37,10 @@ pub(crate) struct Survey {
     /// The stranded batches that only their headers show to be saved.
     without_certificates: Mutex<HashSet<((SectorId, u32), Batch)>>,
     lost: BTreeSet<SectorId>,
+    /// Those of the lost sectors that a search could not list.
+    passed_over: Mutex<BTreeSet<SectorId>>,
+    /// For each sector with an entry that lacks a piece, those of them that may have held it.
+    blamed: Mutex<BTreeMap<SectorId, BTreeSet<SectorId>>>,
     pub(crate) closing: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
@@ -124,6 +128,8 @@ impl Survey {
             saved_again: Mutex::default(),
             without_certificates: Mutex::default(),
             lost,
+            passed_over: Mutex::default(),
+            blamed: Mutex::default(),
             closing: BTreeSet::new(),
             looks: Mutex::default(),
             index: BatchIndex::default(),
@@ -149,6 +155,16 @@ impl Survey {
             }
             found => Ok(found),
         }
+    }
+
+    /// Notes that an entry in this segment names a batch which was not found from `floor` on.
+    pub(crate) fn note_missing_piece(&self, home: &Found, floor: SectorId) {
+        let lost = Vec::from_iter(lock(&self.passed_over).range(floor..).copied());
+        lock(&self.blamed).entry(home.sector.id).or_default().extend(lost);
+    }
+
+    pub(crate) fn blamed_by(&self, sector: SectorId) -> BTreeSet<SectorId> {
+        lock(&self.blamed).get(&sector).cloned().unwrap_or_default()
     }
 
     /// Looks until it knows of a place that is at least so sound.
@@ -226,7 +242,9 @@ impl Survey {
         let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
         failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
         failures.retain(|(id, error)| {
-            error.is_general() || error.is_intact() || !self.lost.contains(id)
+            let counts = error.is_general() || error.is_intact() || !self.lost.contains(id);
+            lock(&self.passed_over).extend((!counts).then_some(*id));
+            counts
         });
         failures.pop().map(|(_, error)| error)
     }

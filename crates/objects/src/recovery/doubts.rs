@@ -21,12 +21,13 @@ impl Recovery {
             let mut next = last.clone();
             self.add_doubts(&mut next).await?;
             // What was saved or confirmed after an earlier rebuild gave the sector up stays certain.
-            if attempt.is_given_up && !next.given_up.contains_key(&gap.sector) {
+            let new = attempt.lost.iter().filter(|it| !last.given_up.contains_key(it));
+            if attempt.is_given_up && new.clone().next().is_some() {
                 let horizon = match gap.horizon {
                     Some(horizon) => horizon,
                     None => self.catalogue.serial_above_earlier_writes().await?,
                 };
-                next.given_up.insert(gap.sector, horizon);
+                next.given_up.extend(new.map(|sector| (*sector, horizon)));
                 next.files_doubted_below = next.files_doubted_below.max(horizon);
                 next.doubted_below = next.doubted_below.max(horizon);
             }

@@ -1,6 +1,7 @@
 //! Reading entries back from the nodes into the catalogue. A segment that cannot be read holds up
 //! no other.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -25,6 +26,8 @@ pub(super) struct Attempt {
     pub(super) has_ended: bool,
     /// Whether any of it was given up as lost.
     pub(super) is_given_up: bool,
+    /// The lost sectors to blame for that: its own, or those in which its entries' pieces may lie.
+    pub(super) lost: BTreeSet<SectorId>,
 }
 
 /// One attempt at some gaps.
@@ -108,7 +111,9 @@ impl<'a> ReadBack<'a> {
             None => {}
         }
         let unread = unread.into_iter().map(|(segments, _)| segments).collect();
-        Ok(Attempt { unread, has_ended: false, is_given_up })
+        let mut lost = self.recovery.lost_sectors_behind(sector);
+        lost.extend(is_given_up.then_some(sector));
+        Ok(Attempt { unread, has_ended: false, is_given_up: !lost.is_empty(), lost })
     }
 
     /// Records a segment's entries, and returns the reason if any may be missing.

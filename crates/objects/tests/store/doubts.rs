@@ -496,3 +496,38 @@ async fn a_gateway_is_not_ready_in_a_halt_that_the_verifiers_have_yet_to_notice(
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_backup_doubts_a_file_that_was_replaced_by_a_copy_whose_piece_is_given_up() {
+    let (standin, folder) = start(3).await;
+    let [home, backup] = ["gateway", "backup"].map(|name| folder.path().join(name));
+    run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+    })
+    .await;
+    let source = run(&standin, &home, async |store| {
+        write(store, "source", fixtures::file(), Some(b"more bytes")).await;
+        store.reads.receipt(claim_of(store, "source").await).await.unwrap()
+    })
+    .await;
+    let lost = source.claim.record.place.sector;
+    run(&standin, &home, async |_| ()).await;
+    copy_files(&home, &backup);
+    run(&standin, &home, async |store| {
+        let (content, name) = (Content::Copy(Box::new(source)), fixtures::bucket().key("file"));
+        let (copy, owner) =
+            (Write { content, ..Write::bare(name, fixtures::file()) }, Authority::default());
+        store.writes.write(copy, &owner).await.unwrap().outcome().await.unwrap().unwrap();
+        assert_eq!(claim_of(store, "file").await.pieces[0].place.sector, lost);
+    })
+    .await;
+    let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
+    standin.change(|world| {
+        world.lost.insert(lost);
+        world.sectors.get_mut(&lost).unwrap().nodes.fill(nobody);
+        world.forgets_batches = true;
+    });
+    let without = Options { lost_sectors: vec![lost], ..options_in(&backup) };
+    run_with(&standin, without, assert_is_doubted).await;
+}
