@@ -286,6 +286,20 @@ async fn a_newcomer_that_has_fetched_a_checkpoint_of_the_previous_release_follow
     wait_for("it to follow the ledger", follows).await;
 }
 
+/// Gateways of earlier releases read these once, and keep out a peer that has read others.
+#[tokio::test]
+async fn a_gateway_that_waits_for_the_new_rules_leaves_the_ids_of_shared_folders_alone() {
+    let (stored, _) = unpack("rules-10.tar.xz");
+    let gateway = &stored.rig.gateways()[0];
+    let config = gateway::Config { shared_dir: Some(gateway.data_dir.clone()), ..gateway.config() };
+    let files = [gateway.data_dir.join("folder.id"), config.tenants_file.with_extension("id")];
+    files.iter().for_each(|file| fs::write(file, "theirs").unwrap());
+    gateway.write_config(&config);
+    gateway.restart().await;
+    wait_for_log(gateway, "is migrated once the ledger has been", 1).await;
+    assert_eq!(files.map(|file| fs::read_to_string(file).unwrap()), ["theirs"; 2]);
+}
+
 #[tokio::test]
 async fn no_price_is_set_for_a_gateway_that_is_still_on_release_0_1() {
     let (stored, _) = unpack(RESTORED);

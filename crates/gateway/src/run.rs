@@ -119,7 +119,7 @@ async fn serve(
 ) -> Result<&'static str, Error> {
     config.check_shared_dir_is_mounted()?;
     let folder_ids = config.new_folder_ids();
-    let newcomer = config.newcomer(owner, &folder_ids).map_err(Error::Shared)?;
+    config.create_shared_dir().map_err(Error::Shared)?;
     let mut registry = daemon::registry();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
@@ -160,7 +160,10 @@ async fn serve(
                 insist(|| check_rules(&network)).await;
                 catalogue.migrate(insist(|| network.time()).await.tick).await?;
             }
-            catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
+            match config.newcomer(owner, &folder_ids) {
+                Ok(newcomer) => catalogue.join(newcomer).await?.ok_or(Error::NotOurs),
+                Err(error) => Err(Error::Shared(error)),
+            }
         };
         Ok::<_, CatalogueError>(run.map(|run| (catalogue, run)))
     };

@@ -53,16 +53,15 @@ impl Config {
         if self.is_alone() { Witness::of(&name) } else { Witness::of_one_among_several(&name) }
     }
 
+    pub(crate) fn create_shared_dir(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(self.shared_dir())
+    }
+
+    /// It changes the folders' ids, so no gateway of an earlier release can join its peers afterwards.
     pub(crate) fn newcomer(&self, owner: &str, ids: &FolderIds) -> io::Result<Newcomer> {
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let post = format!("{} {} {}", host.trim(), self.listen, self.data_dir.display());
-        let mut folders = String::new();
-        if !self.is_alone() {
-            DirBuilder::new().recursive(true).mode(0o700).create(self.shared_dir())?;
-            if !self.read_only {
-                folders = ids.read_with_ours()?;
-            }
-        }
+        let folders = if self.is_alone() { String::new() } else { ids.read_with_ours()? };
         Ok(Newcomer { owner: owner.into(), post, folders })
     }
 
