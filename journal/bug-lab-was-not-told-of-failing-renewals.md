@@ -9,7 +9,7 @@
 **The fix.** The gateway's quote now says if a file that the lab could pay for is overdue, which on `production` is three months before its date. That needs no record of why renewals fail, so every gateway on the catalogue says it.
 The commands that warn of short credit then warn, as do `audit` and the lab's page, and the report says `overdue`.
 
-A second model's review found that this left out locked versions, whose price is set aside and so was not among the lab's dues. They now count too, whatever the balance.
+A second model's review found that this left out locked versions, whose price is set aside and so was not among the lab's dues. An independent tester, a model, saw a locked file end that way. They now count too, whatever the balance.
 
 **The tests** are `a_lab_with_credit_is_told_while_the_gateway_fails_to_renew_its_files` and `a_lab_is_told_while_the_gateway_fails_to_renew_a_locked_file`.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester, a model, by reading.
 
-**How it showed.** In a test, renewal was switched on in a file's last window. The request succeeded, and the file's sector was not renewed. Once the file had ended, `renewal now` had nothing left to do.
+**How it showed.** The fix was written from the reading alone, and its test was not run without it until a second model reviewed it. That test switches renewal on in a file's last window. Without the fix the request succeeded, and the file's sector was not renewed. Once the file had ended, `renewal now` had nothing left to do.
 
 **The cause.** The request changed only the bucket's settings. The job that renews files runs once a window, so its next pass could be too late.
 

@@ -497,6 +497,26 @@ async fn so_is_one_whose_copy_of_the_tenants_folder_is_kept_fresh() {
     wait_for("complaints", complains).await;
 }
 
+/// See `journal/open-copy-takes-over.md`.
+#[tokio::test]
+#[should_panic(expected = "it serves from a copy")]
+async fn a_gateway_that_was_kept_out_stays_out_when_the_others_stop() {
+    let rig = pair(false).await;
+    let (stray, copy) = (&rig.gateways()[1], rig.path("tenants.toml"));
+    fs::copy(config(&rig).tenants_file, &copy).unwrap();
+    let count = |words| stray.log().matches(words).count();
+    let (starts, complaints) = (count("caught up"), count("another `shared_dir`"));
+    stray.reconfigure(|config: &mut gateway::Config| config.tenants_file = copy).await;
+    wait_for("complaints", async || count("another `shared_dir`") > complaints + 4).await;
+    rig.gateways()[0].kill().await;
+    let complaints = count("another `shared_dir`");
+    let goes_on = async || {
+        assert_eq!(count("caught up"), starts, "it serves from a copy");
+        count("another `shared_dir`") > complaints + 60
+    };
+    wait_for("more complaints", goes_on).await;
+}
+
 #[tokio::test]
 async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     let (rig, early, late) = (pair(false).await, random_bytes(1000), random_bytes(1000));
