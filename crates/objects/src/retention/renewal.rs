@@ -92,7 +92,9 @@ impl Retention {
         }
         let mut outcomes = Vec::new();
         if tenants.names().any(has_more) {
-            let now = self.network.time().await?.window;
+            // There is only one attempt, so it must not go by a window that was heard of earlier.
+            self.leadership.confirm_lease().await?;
+            let now = self.leadership.window();
             let mut buckets = self.catalogue.buckets_due_by(self.schedule.overdue_by(now)).await?;
             buckets.retain(|bucket| has_more(&bucket.tenant));
             let each = stream::iter(buckets).map(|it| Box::pin(self.renew_if_overdue(it, now)));
