@@ -22,3 +22,5 @@ The test is `a_gateway_is_not_ready_from_the_moment_that_too_many_verifiers_have
 
 Verifiers that all answer the gateway, and not each other, still count as in step for 3 s. Until then they cannot tell a halt from a slow block. A probe could wait for a block that was begun after it came, but that takes up to a slot, which is longer than many balancers wait, and so it has not been built.
 `a_gateway_is_not_ready_in_a_halt_that_the_verifiers_have_yet_to_notice` is expected to fail.
+
+The yes is still true for an upload that fits an open lane, since its receipt needs no link between verifiers. We split four verifiers two and two six times. Each of the 42 probes that then gave 200 was followed by a put of 1 KB that succeeded. Larger uploads were not tried.
