@@ -140,11 +140,12 @@ impl Listing {
     }
 
     fn updated(&self, pages: &[DirectoryPage]) -> Self {
-        let members = self.nodes.iter().chain(pages.iter().flat_map(|page| &page.members));
-        let mut by_key: BTreeMap<_, _> = members.map(|node| (node.key, node)).collect();
+        let mut by_key: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.key, node)).collect();
         for key in pages.iter().flat_map(|page| &page.departed) {
             by_key.remove(key);
         }
+        // One that has come back with a last copy is in both lists.
+        by_key.extend(pages.iter().flat_map(|page| &page.members).map(|node| (node.key, node)));
         Self::new(by_key.into_values().cloned().collect())
     }
 }
@@ -163,5 +164,13 @@ mod tests {
         let page = DirectoryPage { number: 0, members, departed: vec![PublicKey([3; 32])] };
         let expected = [node(1, "a:1"), node(2, "b:2"), node(4, "d:1")];
         assert_eq!(listing.updated(&[page]).nodes, expected);
+    }
+
+    #[test]
+    fn a_node_that_has_left_and_is_a_member_again_is_kept() {
+        let node = Peer { key: PublicKey([1; 32]), address: "a:1".into() };
+        let page =
+            DirectoryPage { number: 0, members: vec![node.clone()], departed: vec![node.key] };
+        assert_eq!(Listing::new(Vec::new()).updated(&[page]).nodes, [node]);
     }
 }

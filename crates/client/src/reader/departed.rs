@@ -11,7 +11,7 @@ use std::time::Duration;
 use daemon::{Cache, lock};
 use futures::{StreamExt, stream};
 use net::Progress;
-use protocol::calls::directory::{DirectoryChanges, FindReplicas};
+use protocol::calls::directory::{DirectoryChanges, DirectoryPage, FindReplicas};
 use protocol::calls::node::NodeError;
 use protocol::calls::report::StatusOf;
 use protocol::{Call, Peer, Profile, PublicKey, ReplicaId, SectorId};
@@ -34,7 +34,7 @@ const LEAST_BYTES_PER_S: f64 = 256e3;
 
 /// What a reader knows of the nodes that have left.
 pub(super) struct Departed {
-    /// They can no longer change their addresses.
+    /// They can change their addresses only while they are members again.
     addresses: Mutex<HashMap<PublicKey, String>>,
     running: Mutex<Vec<Peer>>,
     refreshed: Cache<(), ()>,
@@ -54,10 +54,14 @@ impl Departed {
 impl Reader {
     /// The nodes that have left the network, and have lately answered at their last addresses.
     pub async fn departed_nodes(&self) -> Vec<Peer> {
-        let Departed { running, refreshed, .. } = &self.0.departed;
+        let Departed { addresses, running, refreshed } = &self.0.departed;
         let refresh = async {
             let everyone = DirectoryChanges { known: Vec::new() };
             let Ok(pages) = self.0.network.ask(&everyone, ASK_TIMEOUT).await else { return };
+            for DirectoryPage { members, departed, .. } in &pages {
+                let taken_back = members.iter().filter(|node| departed.contains(&node.key));
+                lock(addresses).extend(taken_back.map(|node| (node.key, node.address.clone())));
+            }
             let keys = Vec::from_iter(pages.into_iter().flat_map(|page| page.departed));
             let calls = stream::iter(keys).map(|key| self.peer_if_running(key));
             let peers: Vec<_> = calls.buffer_unordered(CONCURRENT_CALLS).collect().await;

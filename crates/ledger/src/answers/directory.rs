@@ -29,10 +29,12 @@ impl Ledger {
     fn directory_page(&self, number: u32) -> DirectoryPage {
         let first = NodeId(number * DIRECTORY_PAGE_NODES as u32);
         let mut page = DirectoryPage { number, members: Vec::new(), departed: Vec::new() };
-        for (_, node) in self.tables.nodes.starting_at(first).take(DIRECTORY_PAGE_NODES) {
-            if node.has_left() {
+        for (id, node) in self.tables.nodes.starting_at(first).take(DIRECTORY_PAGE_NODES) {
+            // One that was taken back for one sector may have unlisted copies of many more.
+            if node.has_left() || self.tables.membership_gaps.contains(id) {
                 page.departed.push(node.key);
-            } else {
+            }
+            if !node.has_left() {
                 page.members.push(node.peer());
             }
         }
