@@ -101,7 +101,10 @@ impl Shunned {
 
     /// Whether a node has been of no use for longer than an outage or an overload explains.
     pub(super) fn is_useless(&self, key: &PublicKey) -> bool {
-        let lacks_pads = |node: &Failing| node.since + self.patience.without_pads <= node.probed;
+        // With no pad it can spoil no more lanes, and it did not run out by being busy.
+        let has_spoilt = self.spoilers.get(key).is_some_and(|it| it.lanes >= SPOILT_LANES);
+        let patience = if has_spoilt { self.patience.silence } else { self.patience.without_pads };
+        let lacks_pads = |node: &Failing| node.since + patience <= node.probed;
         self.failing.get(key).is_some_and(lacks_pads) || self.is_silent(key) || self.spoils(key)
     }
 
@@ -186,5 +189,20 @@ mod tests {
         assert_eq!(planner.shunned(), [LONE_NODE]);
         run(&mut planner, 30..31, false);
         assert_eq!(planner.shunned(), []);
+    }
+
+    #[test]
+    fn a_node_that_has_lost_all_its_pads_by_spoiling_lanes_is_not_waited_for_like_a_busy_one() {
+        let patience = Patience::new(&Profile::production());
+        let (mut shunned, busy) = (Shunned::new(patience), PublicKey([1; 32]));
+        (0..SPOILT_LANES).for_each(|_| shunned.spoilt_a_lane(LONE_NODE, Duration::ZERO));
+        for now in (0..=patience.silence.as_secs()).map(Duration::from_secs) {
+            assert!(!shunned.is_useless(&LONE_NODE));
+            [LONE_NODE, busy].into_iter().for_each(|key| shunned.probed(key, Some(false), now));
+        }
+        assert!(shunned.is_useless(&LONE_NODE), "uploads wait two windows for its pads");
+        assert!(!shunned.is_useless(&busy));
+        shunned.probed(LONE_NODE, Some(true), patience.silence);
+        assert!(!shunned.is_useless(&LONE_NODE));
     }
 }
