@@ -13,4 +13,8 @@ Our first version searched within every failed fetch. A second model pointed out
 
 **The cost.** A search takes a decode for each slot and each missing segment, so it is slow if thousands of records are lost. It uses a tenth of one core on average, at most.
 
-**What remains.** The node searches only for replicas that still have their seats, and needs free room for what it finds.
+**A copy that had been replaced.** An independent tester, a model, then showed that such a last copy was declared lost, because only healing started a search, and a replaced copy is never healed.
+A node with slots in quarantine now also looks up the sectors that readers have asked it for in vain, 64 at a time, and searches for any copy that the ledger lists as its own.
+The test is `a_replaced_copy_whose_records_have_all_rotted_is_found_once_a_reader_asks_for_it`. It costs such a node up to 64 questions in each slot.
+
+**What remains.** The node needs free room for what it finds. It cannot find a copy that is on standby or was offered, since the ledger does not list the number that it was sealed under. A stranger who asks for many other sectors can delay the search for a replaced copy.

@@ -56,6 +56,8 @@ pub struct Node {
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
     /// The replicas that no peer could heal, with the segments that they lack.
     pub(crate) unhealed: Mutex<BTreeMap<ReplicaId, (Replica, Vec<u32>)>>,
+    /// Some of the sectors that readers have lately asked for in vain.
+    pub(crate) missed: Mutex<BTreeSet<SectorId>>,
     /// What the configuration offers.
     pub(crate) full_offer: NodeOffer,
     /// The store's room when the disks were last checked.
@@ -126,6 +128,7 @@ impl Node {
             reads: Reads::new(cores),
             wounds: Mutex::default(),
             unhealed: Mutex::default(),
+            missed: Mutex::default(),
             standby: watch::Sender::default(),
             witness: network.witness_in(&config.data_dir),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),

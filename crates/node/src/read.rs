@@ -423,6 +423,7 @@ impl Node {
     }
 
     fn why_not_held(&self, replica: ReplicaId) -> NodeError {
+        self.note_miss(replica.sector);
         match (self.is_caught_up(), lock(&self.wounds).contains(replica)) {
             (false, _) => NodeError::Busy,
             (true, true) => NodeError::Disk,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use daemon::{blocking, lock};
+use futures::future::join_all;
 use proof::DataRoot;
+use protocol::SectorId;
+use protocol::calls::question::Locate;
 use protocol::calls::tails::DataRootsOf;
 use tokio::time::sleep;
 
@@ -14,10 +17,34 @@ use crate::store::{Replica, Sealed, Segment};
 
 /// A search that finds nothing is made again and again, so it rests this many times as long as it took.
 const REST_FACTOR: u32 = 9;
+/// Anyone can ask for any sector, so no more are looked up at a time.
+const MOST_MISSED: usize = 64;
 
 impl Node {
+    pub(crate) fn note_miss(&self, sector: SectorId) {
+        let mut missed = lock(&self.missed);
+        if missed.len() < MOST_MISSED {
+            missed.insert(sector);
+        }
+    }
+
+    /// A replaced copy is on no roster and is never healed, so only its readers show that it is wanted.
+    async fn want_replaced_copy(&self, sector: SectorId) {
+        let Ok(Some(info)) = self.ask(Locate(sector)).await else { return };
+        for copy in info.retired.iter().filter(|it| it.node.key == self.key()) {
+            let replica = Replica { id: copy.replica, owner: info.owner, seal: info.seal };
+            let mut lacking = self.absent(replica.id, info.segments);
+            lacking.retain(|&index| !copy.placeholders.contains(index));
+            lock(&self.unhealed).insert(replica.id, (replica, lacking));
+        }
+    }
+
     /// Goes through the replicas that could not be healed. Healing from peers goes on meanwhile.
     pub(super) async fn search_quarantine(self: Arc<Self>) -> Result<(), Setback> {
+        let missed = std::mem::take(&mut *lock(&self.missed));
+        if !missed.is_empty() && !self.store.quarantined().is_empty() {
+            join_all(missed.into_iter().map(|sector| self.want_replaced_copy(sector))).await;
+        }
         let (began, unhealed) = (Instant::now(), std::mem::take(&mut *lock(&self.unhealed)));
         for (replica, lacking) in unhealed.into_values() {
             if self.store.quarantined().is_empty() {

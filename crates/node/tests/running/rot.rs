@@ -335,3 +335,22 @@ async fn a_batch_that_is_sent_again_is_signed_for_only_once_its_copy_is_sound() 
     flip_bit(&file, size_bytes(&file) - 1);
     assert!(rig.proves_masked(&send().await).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_copy_whose_records_have_all_rotted_is_found_once_a_reader_asks_for_it() {
+    let mut rig = Rig::with_data().await;
+    for node in 0..4 {
+        rig.stop_and_wait(node).await;
+    }
+    for table in ["table-1", "table-mirror-1"].map(|it| rig.nodes[0].config.data_dir.join(it)) {
+        fs::write(&table, vec![0xa5; size_bytes(&table)]).unwrap();
+    }
+    let node = rig.nodes[3].peer.clone();
+    rig.book().sectors.entry(SECTOR).and_modify(|sector| {
+        sector.retired.push(sector.seats[0].clone());
+        (sector.seats[0].replica, sector.seats[0].node) = (replica(3), node);
+    });
+    rig.book().data_roots = Some(roots(3));
+    rig.restart(0).await;
+    until(async || rig.holds(0, 3).await).await;
+}
