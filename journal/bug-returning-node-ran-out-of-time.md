@@ -16,4 +16,5 @@ Overtime only puts the forfeit off. A copy that does not arrive then is forfeite
 **What remains.** An honest node still forfeits a copy whose term ends in overtime, or while none of the sector's replicas passes. The ledger cannot tell the second from a loss without keeping the sector after its term.
 We did not try that: a sector that outlives its term changes refunds, deletion and what `Locate` answers, and there was no time to test it.
 Both have a test that is expected to fail: `nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy` and `a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away`.
-The second at first showed no forfeit, because it stopped a window before the term ended.
+A node whose disk is slower than the verifiers [can also forfeit between two offers](bug-forfeit-between-two-offers.md).
+The second test at first showed no forfeit, because it stopped a window before the term ended.

@@ -656,3 +656,17 @@ fn nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy() {
     let kept = world.node(0).collateral;
     assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
 }
+
+/// See `journal/bug-forfeit-between-two-offers.md`.
+#[test]
+#[should_panic(expected = "it has forfeited a copy that it had")]
+fn nor_does_it_although_verifiers_have_finished_one_offer_before_it_has_read_the_next() {
+    let (mut world, copies) = back_with_many_copies(TERM_WINDOWS);
+    while let Some(&next) = world.redeemable(0).first() {
+        world.must(&key("node", 0), Action::Redeem(vec![next]));
+        world.inspect_one(Scope::Backlog, next, Finding::Sound);
+        world.windows(1);
+    }
+    let kept = world.node(0).collateral;
+    assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
+}
