@@ -406,15 +406,36 @@ These are fixed, or went with the code that had them:
 - [A file ended although its renewal had been switched on](bug-renewal-switched-on-too-late.md)
 - [A file that was deleted during `renew` came back in a restore](bug-rm-beside-renew.md)
 - [The storm faulted honest nodes, and its rate fell](bug-storm-faulted-honest-nodes.md)
-- [A node takes a bare bind mount for an empty disk](open-bare-bind-mount.md)
-- [A rescued file keeps its dead sector](open-dead-sector.md)
-- [`get` cannot update a folder without verifiers](open-get-needs-verifiers.md)
-- [A missing tenants' file ends funded files](open-missing-tenants-file.md)
-- [Two failures behind nginx](open-nginx.md)
-- [Verifiers with old journals take themselves for a fork](open-old-journals.md)
-- [`rm` at an old shard marks the new shard's receipts](open-old-shard.md)
-- [A lab is told that its files are renewed while the gateway cannot pay](open-overdue-renewal.md)
-- [s3cmd gets a listing that lacks files](open-s3cmd-listing.md)
-- [s5cmd still empties a folder after a refusal](open-s5cmd-sync.md)
-- [An upgrade from 0.1 closes public buckets](open-upgrade-doubts.md)
-- [Fixes that are written but not merged](unfinished-fixes.md)
+- [`audit` passed a file that a restore left out](bug-audit-left-a-wrong-mark.md)
+- [`put` and `get` failed behind the shipped nginx](bug-commands-failed-behind-nginx.md)
+- [Credit in the last window of grace did not save the files](bug-credit-in-the-last-window.md)
+- [A rescued file kept its dead sector for ever](bug-dead-sector-was-renewed-for-ever.md)
+- [A gateway that was upgraded too early locked out its old peers](bug-early-gateway-locked-out-its-peers.md)
+- [A restored catalogue was reported as a snapshot of the machine](bug-false-alarm-of-a-snapshot.md)
+- [A returning node forfeits between two offers](bug-forfeit-between-two-offers.md)
+- [A copy of the tenants' folder was let in if rsync kept it fresh](bug-fresh-copy-of-a-shared-folder.md)
+- [A gateway started on the bare mount point of its `data_dir`](bug-gateway-started-on-its-bare-mount-point.md)
+- [A lab was told that its files would be renewed while every renewal failed](bug-lab-was-not-told-of-failing-renewals.md)
+- [A last copy whose records had rotted was kept, and never used](bug-last-copy-in-quarantine.md)
+- [`put` and `get` followed a link that appeared while they ran](bug-links-that-appear-meanwhile.md)
+- [An overwritten file came back when a sector was given up](bug-lost-piece-undid-an-overwrite.md)
+- [Funded files ended while the tenants' file was missing](bug-missing-tenants-file-ended-files.md)
+- [A node signed again for a copy that had been damaged](bug-node-signed-for-a-damaged-copy.md)
+- [Verifiers with old journals took themselves to be on a fork](bug-old-journals-were-taken-for-a-fork.md)
+- [Repairs take most of a slow node that is overloaded](bug-repairs-crowd-out-uploads.md)
+- [A node that was back in time forfeited what verifiers had not reached](bug-returning-node-ran-out-of-time.md)
+- [`rm` at a lab's old shard marked its receipts from the new one](bug-rm-marked-another-shards-receipt.md)
+- [A node kept a rotten certificate in place of a sound one](bug-rotten-certificate-was-kept.md)
+- [s3cmd got a listing that lacked files, and deleted their last copies](bug-s3cmd-got-a-short-listing.md)
+- [`put` at a new shard can fail for a file that was just saved at the old](bug-shards-number-versions-apart.md)
+- [A stale gateway made `get` forget a deletion](bug-stale-gateway-erased-a-mark.md)
+- [Readers stopped asking a departed node once it was a member again](bug-taken-back-node-was-not-asked.md)
+- [Three results that had no explanation](bug-unexplained-charges.md)
+- [A node whose disk could not be read went on offering room](bug-unreadable-disk-offered-room.md)
+- [An upgrade closed public buckets](bug-upgrade-closed-public-buckets.md)
+- [An aborted upload was listed again once a sector was given up](bug-upload-returned-with-a-lost-sector.md)
+- [A gateway on a copy of the tenants' folder takes over when the others stop](open-copy-takes-over.md)
+- [A read by version shows no tags and no lock while a sector is unread](open-headers-while-unread.md)
+- [A fork's usage file outlives its catalogue](open-usage-of-a-fork.md)
+- [Tests that had been made weaker, and what restoring them showed](restored-tests.md)
+- [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
