@@ -14,7 +14,7 @@ An independent reader, a model, compared the tests of release 0.2.0 with those o
 | The migration finds the doubt that a real ledger under rules 8 left | Nothing | **Not restored.** It needs blocks that are recorded from release 0.1's own test |
 | No random history forgets a source | It held, for offers too. It has not been seen to catch a planted bug | Restored, [with fixed seeds](#the-seeds) |
 | A node without AVX-512 seals 70 to 85% of what its cores can, and repairs get under half of an overloaded node | **[Both fail](bug-repairs-crowd-out-uploads.md)** | Restored, and expected to fail |
-| The subtle planted bug in a first challenge's check of the roll calls | [The simulation misses it](bug-planted-bugs-missed.md) | The coarser patch stays. A new test in `short_outages.rs` aims at that check, and has not been run with the check removed |
+| The subtle planted bug in a first challenge's check of the roll calls | [The simulation misses it](bug-planted-bugs-missed.md) | The coarser patch stays. A new test in `short_outages.rs` fails when the subtle bug is planted |
 | `ahead` judges its audits | Nothing yet. It is a scenario of the promise check, and not of CI | It now needs six audits that are judged |
 | The lying verifier signed for the fake batch | It held | Restored in `lying_verifiers.rs` |
 | A batch that is sent again is mended if its copy is damaged | **A bug:** [the node signed again for a damaged copy](bug-node-signed-for-a-damaged-copy.md) | Restored and fixed |
@@ -28,4 +28,4 @@ No test holds a real process to a quarter of a window. That is 0.5 to 1.5 s ther
 ## The seeds
 
 The check of sources had to be rewritten for offers. It runs on 96 histories that are the same in every run, so it covers less than the original, which drew new ones each time.
-`PROPTEST_RNG_SEED` and `PROPTEST_CASES` choose others. The other checks of random histories still draw new seeds.
+`PROPTEST_RNG_SEED` and `PROPTEST_CASES` choose others. We ran 500 other histories of tails, which held. Two runs of 1,000 plain ones were stopped before they ended, so they show nothing. The other checks of random histories still draw new seeds.
