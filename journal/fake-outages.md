@@ -37,7 +37,7 @@ looked cut off and nearly every node got a strike. For a replica with two earlie
 29 s on `production`, and 4.5 s on `rig`. An outage that *begins* in the middle of a slot can still give one strike to the replicas that this slot asked for.
 
 **The price.** On `production` a slot asks for about 1 in 150 of a node's replicas. An outage of a minute costs honest nodes about 18% of one window's pay, and no outage can cost more than one window's, since the window stays open.
-The gang keeps its collateral and its holes, but loses about five slots' pay, for every member, in each window in which it hides one replica.
+The gang keeps its collateral and its holes, but loses about five slots' pay, for every member, in each window in which it hides one replica. What it hides is not repaired, so `a_hole_is_repaired_although_every_node_falls_silent_when_it_is_drawn` is expected to fail.
 
 ## Other ways to have a challenge forgotten
 

@@ -62,4 +62,4 @@ A cheater can still withhold the opening, as it could withhold the batch before.
 
 - Power cuts around each sync are only simulated. On processes the verifiers are killed together, which loses no written byte.
 - More than f journals that are put back before any witness calls can give stale tips. The verifiers stop only if 2f+1 learn of it within about 2 s of each other.
-- A false chunk that a later slot draws is an ordinary fault, with no forfeit of its own.
+- A false chunk that a later slot draws is an ordinary fault, with no forfeit of its own. Verifiers accuse nobody in a slot, and the ledger ignores an accusation once the lane has closed. `a_false_copy_that_a_later_slot_draws_costs_collateral_too` shows the ledger's part, and is expected to fail.

@@ -8,7 +8,7 @@ use protocol::calls::tails::Uncertified;
 use protocol::*;
 
 use crate::tail_world::{PADS, WINDOW_SLOTS, batch_at, profile};
-use crate::world::{Conduct, World, key, payer, treasury, verifier};
+use crate::world::{Conduct, FUNDS, TERM_WINDOWS, World, key, payer, treasury, verifier};
 
 /// An unused lane, in a world whose verifiers give tips only when a test says so.
 pub(crate) fn unused_lane(nodes: u32) -> (World, LaneId) {
@@ -352,4 +352,44 @@ fn a_handover_does_not_wait_for_an_unused_lane_whose_nodes_are_all_away() {
     world.ledger.expect_handover();
     world.slots(2 * WINDOW_SLOTS);
     assert!(!world.ledger.needs_committee(), "the lane holds up the handover");
+}
+
+/// The ledger hears an accusation only while the lane is open. See `journal/voting-in-lanes.md`.
+#[test]
+#[should_panic(expected = "the false copy is only a fault")]
+fn a_false_copy_that_a_later_slot_draws_costs_collateral_too() {
+    let (mut world, lane) = unused_lane(3);
+    let node = world.holders(lane.sector)[1];
+    world.advance(lane.sector, world.next_segment(lane.sector));
+    world.conduct[node as usize] = Conduct::Lacks(lane.sector);
+    for _ in 0..2 * WINDOW_SLOTS {
+        let is_drawn = !world.misses(world.next_slot()).is_empty();
+        world.slot();
+        if is_drawn {
+            (0..4).for_each(|voter| world.vote(voter, Vote::FalseCopy(lane, 1)));
+        }
+    }
+    let faults = world.faults(node);
+    assert!(faults.iter().any(|(_, it)| it.unopened > 0), "{faults:?}");
+    let has_forfeited = faults.iter().any(|(_, it)| it.forfeit_for_forgery > Credits::ZERO);
+    assert!(has_forfeited, "the false copy is only a fault");
+}
+
+/// A gateway freezes the lane of a batch that fails. See
+/// `journal/bug-storm-faulted-honest-nodes.md`.
+#[test]
+#[should_panic(expected = "it has paid for another segment")]
+fn a_failed_batch_between_two_small_ones_costs_less_than_half_a_segment() {
+    let [plain, after_a_failure] = [false, true].map(|fails| {
+        let mut world = World::with_pads(3);
+        let (sector, first) = world.save_tail();
+        if fails {
+            world.complete(sector, first.segment);
+        }
+        let second = world.save_batch(sector, 3);
+        world.complete(sector, second.segment);
+        FUNDS - world.balance(&payer())
+    });
+    let half = profile().price(1, TERM_WINDOWS).share(1, 2);
+    assert!(after_a_failure < plain + half, "it has paid for another segment");
 }

@@ -229,3 +229,34 @@ fn a_node_that_is_always_just_late_is_judged_all_the_same() {
     world.windows(3);
     assert!(!passes(&world, 0, 1).is_empty(), "it has no verdicts");
 }
+
+/// See `journal/bug-unsealed-tail-forfeits.md`.
+#[test]
+#[should_panic(expected = "it has lost only the repair fee")]
+fn a_node_that_never_seals_forfeits_the_replica_s_collateral() {
+    let mut world = World::with_pads(4);
+    let (sector, _) = world.save_tail();
+    let idler = world.holders(sector)[0];
+    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
+    world.redeem_all(idler, Finding::Sound);
+    let (lost, prices) = (STAKE - world.node(idler).collateral, profile().prices);
+    assert_ne!(lost, prices.repair_fee, "it has lost only the repair fee");
+    assert_eq!(lost, prices.segment_collateral);
+}
+
+/// See `journal/fake-outages.md`.
+#[test]
+#[should_panic(expected = "the hole is not repaired")]
+fn a_hole_is_repaired_although_every_node_falls_silent_when_it_is_drawn() {
+    for (cut_off, why) in [(0, "it stays with no gang"), (4, "the hole is not repaired")] {
+        let (mut world, sector) = with_a_sector();
+        world.conduct[0] = Conduct::DropsLeaves(30);
+        while world.ledger.time().window < Window(20) && world.holders(sector).contains(&0) {
+            let is_hit = !world.misses(world.next_slot()).is_empty();
+            slot_with(&mut world, if is_hit { cut_off } else { 0 }, all_unheard());
+            world.commit_repairs();
+            world.pass_checks();
+        }
+        assert!(!world.holders(sector).contains(&0), "{why}");
+    }
+}
