@@ -17,4 +17,4 @@ Our first version searched within every failed fetch. A second model pointed out
 A node with slots in quarantine now also looks up the sectors that readers have asked it for in vain, 64 at a time, and searches for any copy that the ledger lists as its own.
 The test is `a_replaced_copy_whose_records_have_all_rotted_is_found_once_a_reader_asks_for_it`. It costs such a node up to 64 questions in each slot.
 
-**What remains.** The node needs free room for what it finds. It cannot find a copy that is on standby or was offered, since the ledger does not list the number that it was sealed under. A stranger who asks for many other sectors can delay the search for a replaced copy.
+**What remains.** The node needs free room for what it finds. It cannot find a copy that is on standby or was offered, since the ledger does not list the number that it was sealed under. `so_is_a_copy_on_standby_which_the_ledger_does_not_list` shows that, and is expected to fail. A stranger who asks for many other sectors can delay the search for a replaced copy.

@@ -12,4 +12,4 @@
 
 **The cost.** Uploads that really are unfinished go unlisted too, until they expire after a week.
 
-**What it does not cover.** A client that still has the id of such an upload can use it, even if it was over. The only record of its end is lost, and refusing every older id would discard the acknowledged parts of the others.
+**What it does not cover.** A client that still has the id of such an upload can use it, even if it was over. The only record of its end is lost, and refusing every older id would discard the acknowledged parts of the others. `nor_does_it_complete_one_for_a_client_that_still_has_its_id` completes an aborted upload in that way, and is expected to fail.

@@ -363,3 +363,37 @@ async fn an_old_catalogue_offers_no_aborted_upload_whether_or_not_the_abort_is_g
         .await;
     }
 }
+
+/// See `journal/bug-upload-returned-with-a-lost-sector.md`.
+#[tokio::test]
+#[should_panic(expected = "an aborted upload was completed, given up: true")]
+async fn nor_does_it_complete_one_for_a_client_that_still_has_its_id() {
+    for is_given_up in [false, true] {
+        let (standin, folder) = start(3).await;
+        let home = folder.path().join("first");
+        let aborted = run(&standin, &home, async |store| {
+            write(store, "", Kind::Bucket, None).await;
+            let upload = begin(store).await;
+            send(store, (upload, 1), b"some bytes").await;
+            upload
+        })
+        .await;
+        shell(folder.path(), "cp -r first old");
+        let used = || {
+            let sectors = &standin.world.borrow().sectors;
+            Vec::from_iter(sectors.iter().filter(|it| !it.1.batches.is_empty()).map(|it| *it.0))
+        };
+        let earlier = used();
+        run(&standin, &home, async |store| {
+            store.writes.abort_upload("lab", aborted, &Authority::default()).await.unwrap();
+            write(store, "other", fixtures::file(), Some(b"some bytes")).await;
+        })
+        .await;
+        let mut lost_sectors = used();
+        lost_sectors.retain(|it| is_given_up && !earlier.contains(it));
+        standin.change(|world| world.lost.extend(&lost_sectors));
+        let options = Options { lost_sectors, ..options_in(&folder.path().join("old")) };
+        let outcome = run_with(&standin, options, async |it| complete(it, aborted).await).await;
+        assert!(outcome.is_err(), "an aborted upload was completed, given up: {is_given_up}");
+    }
+}
