@@ -34,7 +34,7 @@ No error is safe, but s5cmd waits for an answer without end. So a listing by its
 
 **What is left.** s5cmd still empties the folder if it uses up its retries on a gateway that is down, on a proxy's timeouts, or on a 503 that concerns only some files. It does so at once if its key is refused. We could hold that listing too, but then a mistyped key would hang for ever with no message. So the guide still says not to use that option.
 
-**Interrupting it deletes the files too.** We learnt that from the tester's script, which ends s5cmd after two minutes, and so still shows the loss. Against a server that never answers, SIGINT and SIGTERM each emptied 4 of 4 folders, and SIGKILL none. So the wait helps only a sync that is left to finish, and a long one invites Ctrl-C. We keep it, since without it every such sync deletes the files after ten minutes.
+**Interrupting it deletes the files too.** We learnt that from the tester's script, which ends s5cmd after two minutes, and so still shows the loss. Against a server that never answers, SIGINT and SIGTERM each emptied 4 of 4 folders, and SIGKILL none. So the wait helps only a sync that is left to finish, and a long one invites Ctrl-C. We keep it, since without it every such sync deletes the files after ten minutes. No test shows this, because it is a race within s5cmd: on busy cores SIGINT emptied 537 of 600 folders.
 
 ## A code that mc notices
 

@@ -10,4 +10,4 @@ The gateway sees an unconditional put, which it cannot tell from one that was me
 **What we changed.** The guide's command has `-o retries=1000`, with which both tries in that range kept the file. That makes the fault need a far longer outage, and does not remove it.
 The tester also saw `truncate(2)` on a path save zeros in place of the bytes that it should keep, with no fault at all: s3fs never read them. The guide names both, and advises a read-only mount.
 
-**No test shows either,** since each depends on the version of s3fs that is installed and not on this code.
+**The test** `s3fs_keeps_the_start_of_a_file_that_it_truncates` is expected to fail with Debian 12's s3fs, which is 1.90. It is skipped where `/dev/fuse` cannot be opened. No test shows the append, which depends on when s3fs retries.

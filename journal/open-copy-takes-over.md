@@ -15,4 +15,4 @@
 
 So stop a gateway that logs `another shared_dir or tenants_file` before you restart the others.
 
-**The test** `a_gateway_that_was_kept_out_stays_out_when_the_others_stop` is expected to fail.
+**The test** `a_gateway_that_was_kept_out_stays_out_when_the_others_stop` is expected to fail. So is `a_key_stays_revoked_when_the_tenants_file_is_restored_from_a_backup`.

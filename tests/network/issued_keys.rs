@@ -2,7 +2,7 @@
 
 use client::s3::{Credentials, S3};
 use gateway::{KeyInfo, Tenants};
-use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::clients::{assert_same, write_folder};
@@ -98,4 +98,25 @@ async fn a_lab_can_revoke_a_key_in_read_only_mode() {
     wait_for("a read", async || guest.receipt("lab", "file").await.is_ok()).await;
     rig.cli(["access-key", "revoke", key.key()]).await.ok();
     assert_refused(guest.receipt("lab", "file").await, (403, "InvalidAccessKeyId"));
+}
+
+/// See `journal/open-copy-takes-over.md`.
+#[tokio::test]
+#[should_panic(expected = "a revoked key works again")]
+async fn a_key_stays_revoked_when_the_tenants_file_is_restored_from_a_backup() {
+    let rig = crate::damage::three_nodes().start().await;
+    rig.save("file", &random_bytes(1)).await;
+    let (key, file) = (issue(&rig, &["s3://lab", "--for=1d"]).await, config(&rig).tenants_file);
+    let guest = S3::new(&rig.s3_endpoint(0), key.clone()).unwrap();
+    let backup = std::fs::read(&file).unwrap();
+    rig.cli(["access-key", "revoke", key.key()]).await.ok();
+    assert_refused(guest.list(BUCKET, "").await, (403, "InvalidAccessKeyId"));
+    rig.gateways()[0].kill().await;
+    std::fs::write(file, backup).unwrap();
+    rig.gateways()[0].restart().await;
+    let answer = async || match guest.list(BUCKET, "").await {
+        Ok(_) => Some(true),
+        Err(error) => error.to_string().contains("no such access key").then_some(false),
+    };
+    assert!(!wait_for_some("an answer", answer).await, "a revoked key works again");
 }

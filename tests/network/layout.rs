@@ -258,3 +258,18 @@ async fn a_file_is_saved_at_a_new_shard_just_after_the_old() {
         for shard in old new; do at $shard put machines.toml s3://lab/; done"#;
     shell(home.path(), script).await.ok();
 }
+
+/// See `journal/bug-rm-marked-another-shards-receipt.md`.
+#[tokio::test]
+#[should_panic(expected = "it has marked another shard's receipt")]
+async fn a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts() {
+    let script = r#"
+        ( . net/shards/new/env; lanternvault put file s3://lab/ --receipts moved --tenant lab )
+        at old rm s3://lab/file
+        . net/shards/old/env
+        eval "$(lanternvault access-key issue s3://lab --read-only --for=1d | grep AWS_)"
+        export AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
+        lanternvault receipts s3://lab --accept-deletions --receipts moved --tenant lab 2>&1 || :"#;
+    let printed = after_a_move(script).await;
+    assert!(!printed.contains("recorded the deletion"), "it has marked another shard's receipt");
+}

@@ -328,3 +328,15 @@ async fn restic_backs_up_prunes_checks_and_restores() {
 async fn s3fs_mounts_writes_renames_and_reads() {
     try_out("s3fs").await;
 }
+
+/// See `journal/bug-s3fs-replaces-a-file.md`.
+#[tokio::test]
+#[should_panic(expected = "s3fs has saved zeros")]
+async fn s3fs_keeps_the_start_of_a_file_that_it_truncates() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    rig.save("file", &bytes).await;
+    run_script(&rig, "s3fs-truncate", BUCKET, &rig.s3_endpoint(0), Path::new("/dev/null")).await;
+    let kept = rig.read("file").await.unwrap();
+    assert!(kept[..] != [0; 100], "s3fs has saved zeros");
+    assert_eq!(kept[..], bytes[..100]);
+}
