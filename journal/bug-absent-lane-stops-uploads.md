@@ -35,6 +35,6 @@ Nothing in reach tells that case from one in which the catalogue and the verifie
 If that gateway restarts again before a used lane's dead nodes are evicted, it forgets that it had all of the lane, and the sector must be named in `lost_sectors`. `so_does_one_that_was_restarted_before_the_lane_closed` is expected to fail.
 The catalogue could store the lane's root beside the gap. That changes its schema, and has not been tried.
 
-A repeated completion of a multipart upload waits for the lane. The first may still land, and an upload must be completed only once. `a_completion_that_cannot_be_settled_can_be_sent_again` is expected to fail.
+A repeated completion of a multipart upload waits for the lane. The first may still land, and an upload must be completed only once. `a_completion_that_cannot_be_settled_can_be_sent_again` is expected to fail. So is `a_change_to_a_bucket_that_cannot_be_settled_can_be_sent_again`, since a bucket's own entry keeps its fingerprint.
 
 A handover waits for the lane too, since only the old committee can give its tips. To the verifiers an unused lane looks the same as one whose receipt they have forgotten. Evicting the three nodes ends the wait. `a_handover_does_not_wait_for_an_unused_lane_whose_nodes_are_all_away` is expected to fail.

@@ -33,6 +33,7 @@ heard, and with this verifier counted as one of the f faults, one of those is ho
 An old journal goes unnoticed if none of the 2f shows a lost vote: they lie, or never had the votes, or restarted and hold no
 certificate with one in it. The verifier is then one of the f faults, which consensus survives. No rule can do better and stay
 live, since this looks exactly like an honest restart. And an old journal with f others down halts the ledger until one returns.
+`it_does_not_vote_twice_although_no_peer_can_show_it_the_vote_that_it_lost` is expected to fail.
 
 ## The test
 

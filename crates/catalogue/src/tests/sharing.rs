@@ -144,6 +144,23 @@ async fn a_completion_that_cannot_be_settled_can_be_sent_again() {
     assert_ne!(turn, Turn::Repeat(theirs), "it waits for the lane");
 }
 
+/// See `journal/bug-absent-lane-stops-uploads.md`.
+#[tokio::test]
+#[should_panic(expected = "it waits for the lane")]
+async fn a_change_to_a_bucket_that_cannot_be_settled_can_be_sent_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = file_in(&folder);
+    let fingerprint = Some(fingerprint(&Kind::Deletion, Vec::new()));
+    let delete = |run| Intent { deletes_bucket: true, fingerprint, ..intent(run, "", "") };
+    let (dead, theirs) = join(&site, "here").await;
+    dead.record(receipt(1, "", Kind::Bucket)).await.unwrap();
+    assert_eq!(dead.begin(delete(theirs)).await.unwrap().1, Turn::Go);
+    let (catalogue, ours) = join(&site, "here").await;
+    catalogue.let_retries_pass(theirs).await.unwrap();
+    let (_, turn) = catalogue.begin(delete(ours)).await.unwrap();
+    assert_ne!(turn, Turn::Repeat(theirs), "it waits for the lane");
+}
+
 /// The same entry, with no charge.
 fn free(receipt: &Receipt) -> Arc<Receipt> {
     let (mut receipt, label) = (receipt.clone(), &receipt.claim.entry.label);

@@ -203,3 +203,17 @@ async fn with_its_journal_lost_and_every_peer_lying_it_does_vote_twice() {
     assert_eq!(stage.proposals(), 2);
     verifier.stop().await;
 }
+
+/// See `journal/never-vote-twice.md`.
+#[tokio::test]
+#[should_panic(expected = "it has voted twice")]
+async fn it_does_not_vote_twice_although_no_peer_can_show_it_the_vote_that_it_lost() {
+    let stage = Stage::after_a_vote().await;
+    stage.lose_journal();
+    let verifier = stage.live("second", patient()).await;
+    stage
+        .until(|script| script.votes.iter().any(|it| it.encode() != script.votes[0].encode()))
+        .await;
+    verifier.stop().await;
+    assert_eq!(stage.proposals(), 1, "it has voted twice");
+}
