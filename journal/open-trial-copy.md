@@ -7,3 +7,5 @@
 **Cause.** `Own::may_go_with` lets an accepted deletion cover an earlier version at another shard. The receipts of a trial copy are the same as those of a move, so the command cannot tell the two apart, and the old shard may be gone.
 
 **Why the fix stays.** Without it, a file that was deleted after a move was restored with its old bytes and no error, and every later audit failed. That needs only the move that the guide describes, so it is the worse bug. A full fix would ask the other shard, or have the lab say that it has moved. It has not been tried.
+
+**The test** `accepting_the_deletion_of_a_trial_copy_leaves_the_live_file_in_restores` is expected to fail.
