@@ -440,3 +440,4 @@ These are fixed, or went with the code that had them:
 - [Tests that had been made weaker, and what restoring them showed](restored-tests.md)
 - [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
 - [Accepting the deletion of a trial copy drops the live file from restores](open-trial-copy.md)
+- [Leads that were left after the last fixes](leads-after-the-fixes.md)

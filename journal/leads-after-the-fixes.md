@@ -1,0 +1,19 @@
+# Leads that were left after the last fixes
+
+Independent testers, all models, reported these on efdfd516 and 85f0a966. None was reproduced or refuted, unless the row says so.
+
+| lead | evidence |
+|---|---|
+| A rebuild renews nothing while it runs | With a term of 96 s and three networks on three cores, a rebuild took a quarter of a term, and 34 reads of confirmed files then got 404. On `production` a quarter of a term is weeks |
+| A gateway was unready for over 80 s with an unclosed lane | Seen once, on crowded cores, and its logs were lost. Two more runs were ready in 17 s and 43 s |
+| A restarted lone gateway refused reads for 50 s in a halt, while one of two remaining verifiers lagged | Seen on both commits |
+| A failed batch is barred from every node that has spoilt lanes, so after a fault of all nodes it may wait until its seal | By reading `resend` in `flights.rs` |
+| A busy node that has spoilt three lanes may be shunned after 10 s, which would cost sectors their third region | By reading `shunned.rs` |
+| With `lost_sectors` set, a reboot may put older files in doubt although the catalogue has the copy | By reading `read_back.rs` |
+| Clients of release 0.2 do not list a node that was taken back among the members | By reading |
+| A key's folder that is copied with its `.mounts.json` to a machine with other mounts stops a new gateway, with a clear message | By reading |
+| A `spool` that is a mount point of its own is not told from its bare folder | By reading |
+| After a restart with `tenants_file` missing, `/_ready` gives 200 and labs get 403. Their files are kept | Seen |
+| Nodes put released segments in the trash, and the ledger later wants them again | Seen in logs with no fault. They are probably batches that were never saved |
+| `mc mv` exits with 0 if it may not remove its sources, `rclone touch` rewrites a user's own `mode` of five digits, and `get … new/.` fails | Each seen once |
+| Five tests of `keeping` failed with nine networks on four cores | Their logs show too few verifiers answering, and timeouts. Starvation is likely, but was not shown |
