@@ -120,6 +120,10 @@ impl Retention {
             Some(outcome) => {
                 outcome?;
                 if let Err(error) = keep_until(until).await {
+                    // The entry may have waited for longer than the margin.
+                    if let Ok(None) = self.reads.version(name, Some(file)).await {
+                        return Err(Failure::NoSuchKey);
+                    }
                     tracing::warn!(%file, %error, "cannot renew a version that was just locked yet");
                 }
                 Ok(Ok(()))

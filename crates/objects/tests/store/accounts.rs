@@ -289,3 +289,33 @@ async fn a_lab_is_told_while_the_gateway_fails_to_renew_a_locked_file() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_hold_fails_if_its_file_ends_while_its_entry_waits() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let owner = Authority::default();
+        store.retention.switch_renewal(fixtures::bucket(), false, &owner).await.unwrap();
+        save(store, "file", 5, Lock::default()).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        let ends = || standin.world.borrow().sectors[&sector].ends;
+        let (last, before) = (ends(), standin.world.borrow().batches().count());
+        standin.change(|world| {
+            world.sectors.values_mut().for_each(|it| it.open = false);
+            (world.window, world.withholds_receipts) = (last, true);
+        });
+        let (outcome, ()) = tokio::join!(set_lock(store, "file", held()), async {
+            standin.until(|world| world.batches().count() > before).await;
+            let past = ends().after(1);
+            standin.change(|world| {
+                world.window = past;
+                world.forgotten.insert(sector);
+            });
+            store.leadership.confirm_lease().await.unwrap();
+            standin.change(|world| world.withholds_receipts = false);
+        });
+        assert!(matches!(outcome, Err(Failure::NoSuchKey)), "{outcome:?}");
+    })
+    .await;
+}
