@@ -441,3 +441,5 @@ These are fixed, or went with the code that had them:
 - [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
 - [Accepting the deletion of a trial copy drops the live file from restores](open-trial-copy.md)
 - [Leads that were left after the last fixes](leads-after-the-fixes.md)
+- [A hold got 200 for a file that had ended meanwhile](bug-hold-on-a-file-that-had-ended.md)
+- [The check after the last fix](check-after-the-fixes.md)
