@@ -180,7 +180,7 @@ impl Schedule {
         self.troubled = health.troubled || !level;
         let mut scopes = Vec::new();
         if now >= self.swept_at + SWEEP_PAUSE {
-            self.count_fair_time(now);
+            self.count_fair_time(now, health.stalled_percent);
             self.pace.note_backlog(docket.backlog_replicas());
             scopes.extend(Scope::READS.into_iter().chain([
                 Scope::Seal,
@@ -200,19 +200,19 @@ impl Schedule {
     }
 
     /// A gap between sweeps is a stall of ours, and counts for no more than two.
-    fn count_fair_time(&mut self, now: Instant) {
+    fn count_fair_time(&mut self, now: Instant, stalled_percent: u32) {
         let since = std::mem::replace(&mut self.swept_at, now);
         self.slow.retain(|_, until| now < *until);
         if !self.troubled {
-            self.count_waits(now, since);
+            let passed = (now - since).min(2 * SWEEP_PAUSE);
+            self.count_waits(now, since, passed.saturating_sub(passed * stalled_percent / 100));
         }
     }
 
     /// A node that sends each reply just before its call would time out never fails one, and one
     /// that fails each at once is never waited for. So both its replies and the pauses between tries
     /// count against it. Our own decodes do not, nor does a wait for room behind other nodes.
-    fn count_waits(&mut self, now: Instant, since: Instant) {
-        let passed = (now - since).min(2 * SWEEP_PAUSE);
+    fn count_waits(&mut self, now: Instant, since: Instant, passed: Duration) {
         let awaiting = self.awaiting.iter().filter_map(|serial| self.cases.get(serial));
         let awaited: BTreeSet<_> = awaiting.filter(|it| it.running).map(Case::party).collect();
         let is_retrying =

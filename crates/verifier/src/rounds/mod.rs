@@ -70,8 +70,11 @@ pub struct Health {
     pub level_until: Option<Instant>,
     /// Until when 2f+1 verifiers say that it is level, and not only f others who may all be lying.
     pub confirmed_until: Option<Instant>,
-    /// Whether it has lately been stalled, or no recent slot shows that it can reach the nodes.
+    /// Whether it has lately hardly run, or its link has been full or cut, or no recent slot shows
+    /// that it can reach the nodes.
     pub troubled: bool,
+    /// How much of a wait for a node is put down to its own stalls, while it is not troubled.
+    pub stalled_percent: u32,
     /// The seats of the verifiers that it does not hear from.
     pub down: Vec<usize>,
     /// How long packets have lately waited on its own link.
@@ -256,12 +259,19 @@ impl Rounds {
 
     /// How far this verifier can be relied on.
     pub fn health(&self, now: Instant) -> Health {
-        let stalled = self.watchdog.attention(self.watchdog.lately(now)) < self.deadline * 3 / 4;
+        let (lately, quarter) = (self.watchdog.lately(now), self.deadline / 4);
+        let attention = self.watchdog.attention(lately.clone());
+        // A stall delays a long reply by its own length, but a full link may starve it altogether.
+        let is_link_bad = self.watchdog.awake(lately).saturating_sub(attention) > quarter;
+        // A node's waits have room for us to lose a quarter of them. Beyond that they stretch.
+        let enough = self.deadline - quarter;
+        let stalled = enough.saturating_sub(attention).div_duration_f64(enough);
         Health {
             epoch: self.committee.epoch,
             level_until: self.peers.level_until(),
             confirmed_until: self.peers.confirmed_until(),
-            troubled: stalled || !self.reach.is_in_touch(now),
+            troubled: attention < quarter || is_link_bad || !self.reach.is_in_touch(now),
+            stalled_percent: (100.0 * stalled).ceil() as u32,
             down: self.peers.down(now),
             link_queue: self.watchdog.link_queue(now),
         }

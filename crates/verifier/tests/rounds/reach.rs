@@ -28,3 +28,20 @@ fn a_slot_that_ends_late_does_not_hide_that_a_later_one_found_us_cut_off() {
     hear(&mut rounds, began + 2 * DEADLINE, answered);
     assert!(!rounds.health(began + 3 * DEADLINE).troubled);
 }
+
+#[test]
+fn a_verifier_that_runs_half_of_the_time_goes_on_timing_the_nodes() {
+    let after_a_stall = |stall_ms: u64| {
+        let began = Instant::now();
+        let mut rounds = rounds(began);
+        hear(&mut rounds, began, Heard::Proof { arrived: began, bad: Vec::new() });
+        for millis in (10 + stall_ms..=500).step_by(10) {
+            rounds.poll_tasks(began + Duration::from_millis(millis));
+        }
+        rounds.health(began + DEADLINE)
+    };
+    let [brief, half, most] = [100, 250, 400].map(after_a_stall);
+    assert_eq!((brief.troubled, brief.stalled_percent), (false, 0));
+    assert_eq!((half.troubled, half.stalled_percent), (false, 34));
+    assert!(most.troubled);
+}
