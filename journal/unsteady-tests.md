@@ -19,6 +19,6 @@ Their margin is still thin: they cannot pass on a processor that takes half as l
 
 `a_node_whose_data_is_deleted_is_faulty_within_a_window_plus_grace` failed in that run because no node lent a pad, and gets four cores too. At the same pace its seal takes about 6.4 s, of the 7.5 s allowed.
 
-`a_node_that_hands_over_each_seal_just_before_the_call_would_fail_is_faulty` failed there as well, and is unchanged. It needs 30 seals to queue up, but its setup made one in 2.2 s, and the node hands one over in 2.6 s. So by those rates the node never fell a window behind.
+`a_node_that_hands_over_each_seal_just_before_the_call_would_fail_is_faulty` failed there as well. It needs 30 seals to queue up, but its setup made one in 2.2 s, and the node hands one over in 2.6 s. So by those rates the node never fell a window behind. It has since been changed, and [the verifiers had a bug too](bug-stalled-verifiers-never-give-up.md).
 
 The next failure of any of them [will show its logs](bug-failures-left-no-evidence.md).
