@@ -228,7 +228,7 @@ async fn a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old() {
         at new put file s3://lab/stays
         at new rm s3://lab/file
         at new get kept/lab unsure || touch unsure/failed
-        at new audit s3://lab --accept-deletions || :
+        at new audit s3://lab --accept-deletions --moved || :
         at new get kept/lab out
         echo restored: $(ls unsure) and $(ls out)";
     let printed = after_a_move(script).await;
@@ -274,16 +274,17 @@ async fn a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s
     assert!(!printed.contains("recorded the deletion"), "it has marked another shard's receipt");
 }
 
-/// The old shard is still the lab's home here. See `journal/open-trial-copy.md`.
+/// The old shard is still the lab's home here. See `journal/bug-trial-copy.md`.
 #[tokio::test]
-#[should_panic(expected = "the restore lacks the live file")]
 async fn accepting_the_deletion_of_a_trial_copy_leaves_the_live_file_in_restores() {
     let script = "
         at new put file s3://lab/stays
         at new rm s3://lab/file
-        at new audit s3://lab --accept-deletions || :
-        at new get kept/lab out
+        for command in audit receipts; do at new $command s3://lab --accept-deletions 2>&1 || :; done
+        at new get kept/lab out || touch out/failed
         echo restored: $(ls out)";
     let printed = after_a_move(script).await;
     assert!(!printed.ends_with("restored: stays"), "the restore lacks the live file");
+    assert!(!printed.contains("recorded the deletion"), "{printed}");
+    assert_eq!(printed.matches("--accept-deletions --moved").count(), 2, "{printed}");
 }
