@@ -18,7 +18,7 @@ The same tester found the first two. The third made the test above fail now and 
 
 | how it showed | the cause | the fix |
 |---|---|---|
-| A file that was deleted at the new shard was restored with its bytes from before the move, and audits failed for good | The old shard's receipt outranked the deletion, and after the fix above nothing could mark it | A restore leaves that file out, and fails for it. `--accept-deletions` then marks the old receipt too |
+| A file that was deleted at the new shard was restored with its bytes from before the move, and audits failed for good | The old shard's receipt outranked the deletion, and after the fix above nothing could mark it | A restore leaves that file out, and fails for it. `audit --accept-deletions --moved` then marks the old receipt too. At first that needed no `--moved`, which [caused another bug](bug-trial-copy.md) |
 | With a read-only key at the emptied old shard, `--accept-deletions` marked the new shard's receipts | Such a key is not told its tenant, which was taken for every shard's | It refuses if the receipts are from several shards |
 | `rm` at the old shard marked the new one's receipt | Both had given the same version number, and marks go by that number | It makes no mark beside another shard's receipt |
 
@@ -26,4 +26,4 @@ In the first case we did not let the later deletion win by itself. It may be of 
 
 **The tests** are `a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old` and `nor_do_they_if_both_gave_one_version_or_the_key_is_not_told_its_shard`.
 
-**The cost.** After a move, a deletion needs one `--accept-deletions`, or an `rm` at the old shard too. If a key is not told its tenant, lists no file, and is used with the receipts of just one other shard, the name is still all that `--accept-deletions` has to go by. `a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts` is expected to fail.
+**The cost.** After a move, a deletion needs one `audit --accept-deletions --moved`, or an `rm` at the old shard too. If a key is not told its tenant, lists no file, and is used with the receipts of just one other shard, the name is still all that `--accept-deletions` has to go by. `a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts` is expected to fail.

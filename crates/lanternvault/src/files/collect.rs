@@ -175,7 +175,7 @@ impl Collect {
             // A file that the lab still has is not one that its sync deleted.
             let is_deleted = |file: &mut Place| {
                 !copies.contains_key(&file.key)
-                    && kept.files[&file.key].may_go_with(tenant.as_ref())
+                    && kept.files[&file.key].may_go_with(tenant.as_ref(), false)
             };
             for file in missing.extract_if(.., is_deleted) {
                 drawer.note_deletion(&kept.files[&file.key])?;
@@ -190,7 +190,9 @@ impl Collect {
             anyhow!("{} is not saved as {place}: upload it, or pass --exclude", path.display())
         });
         let damaged = kept.damage_apart_from(&self.place, files, drawer).map(Damage::error);
-        let unlisted = missing.iter().map(|file| anyhow!("{file}: {UNLISTED}"));
+        let unlisted = missing
+            .iter()
+            .map(|file| anyhow!("{file}: {}", kept.files[&file.key].explain_absence(UNLISTED)));
         Ok(unlisted.chain(unsaved).chain(damaged).collect())
     }
 }

@@ -26,6 +26,10 @@ pub(super) const DELETED: &str = "deleted";
 pub(super) const DELETING: &str = "deleting";
 pub(super) const UNCHECKED: &str = "unchecked";
 
+pub(super) const DELETED_ELSEWHERE: &str = "you deleted its last version at one shard, and have not \
+    deleted an earlier one at another. If both were meant to go, `rm` the earlier one at its shard. \
+    If you have left that shard, `audit --accept-deletions --moved` at your new one";
+
 /// What the lab's receipts say of one file.
 #[derive(Clone)]
 pub(super) struct Own {
@@ -76,9 +80,18 @@ impl Own {
         tenant.is_none_or(|tenant| *tenant == tenant_of(&self.receipt))
     }
 
-    /// Whether its absence from this tenant's listing may be recorded as its deletion.
-    pub(super) fn may_go_with(&self, tenant: Option<&TenantId>) -> bool {
-        self.is_of(tenant) || self.is_deleted_elsewhere
+    /// Whether its absence from this tenant's listing may be recorded as its deletion. A trial copy
+    /// at another shard leaves the same receipts as a move, so only the lab can tell them apart.
+    pub(super) fn may_go_with(&self, tenant: Option<&TenantId>, has_moved: bool) -> bool {
+        self.is_of(tenant) || (has_moved && self.is_deleted_elsewhere)
+    }
+
+    /// What is said of it when the gateway does not list it, given the usual advice.
+    pub(super) fn explain_absence(&self, advice: &str) -> String {
+        match self.is_deleted_elsewhere {
+            true => format!("{advice}. Also, {DELETED_ELSEWHERE}"),
+            false => advice.into(),
+        }
     }
 
     /// The id of an `rm` that may or may not have deleted it.

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::Place;
 use super::drawer::filed_as;
-use super::kept::{DELETING, Own, Scan, stem_of};
+use super::kept::{DELETED_ELSEWHERE, DELETING, Own, Scan, stem_of};
 use super::tenants::{ambiguous, describe, pinned};
 use crate::output::note;
 
@@ -59,9 +59,8 @@ impl Latest {
             }
             if own.is_deleted_elsewhere {
                 failures.push(anyhow!(
-                    "{file} is left out, since you deleted its last version at another shard. If \
-                     it was meant to go, `audit --accept-deletions` there. An earlier version has \
-                     the receipt {}",
+                    "{file} is left out, since {DELETED_ELSEWHERE}. If you still want the earlier \
+                     one, `get` its receipt {}",
                     own.path.display()
                 ));
                 continue;

@@ -50,6 +50,15 @@ pub(super) enum Reading {
     All,
 }
 
+/// Which files that the gateway does not list are recorded as meant to go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Deletions {
+    Refused,
+    OfThisShard,
+    /// Also another shard's, if the lab has deleted a later version.
+    AfterAMove,
+}
+
 /// Who says that a file exists.
 #[derive(Default)]
 struct Witnesses {
@@ -93,9 +102,9 @@ impl Auditor {
     }
 
     /// An outage gives a report that fails, so that an earlier one that passed is not left standing.
-    pub(super) async fn audit(&self, place: &Place, accepts_deletions: bool) -> Report {
+    pub(super) async fn audit(&self, place: &Place, deletions: Deletions) -> Report {
         let mut warnings = Vec::new();
-        let witnesses = self.witnesses(place, accepts_deletions, &mut warnings).await;
+        let witnesses = self.witnesses(place, deletions, &mut warnings).await;
         warnings.extend(witnesses.as_ref().err().map(one_line));
         let checks = stream::iter(witnesses.unwrap_or_default())
             .map(|(key, witnesses)| self.check(place.with_key(key), witnesses));
@@ -177,7 +186,7 @@ impl Auditor {
     async fn witnesses(
         &self,
         place: &Place,
-        accepts_deletions: bool,
+        deletions: Deletions,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
         self.drawer.check_gateway(&self.s3).await?;
@@ -199,7 +208,8 @@ impl Auditor {
         let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
         let (listing, reached) = listing.unzip();
         let listing = listing.unwrap_or_default();
-        let accepts_deletions = accepts_deletions && is_current;
+        let accepts_deletions = deletions != Deletions::Refused && is_current;
+        let has_moved = deletions == Deletions::AfterAMove;
         let tenant = match accepts_deletions {
             true => self.drawer.confirm_tenant(&self.s3, place, &listing).await?,
             false => None,
@@ -214,7 +224,8 @@ impl Auditor {
                 listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
             } else if self.drawer.is_own_deletion(&own, &self.s3).await {
                 continue;
-            } else if accepts_deletions && was_sought && own.may_go_with(tenant.as_ref()) {
+            } else if accepts_deletions && was_sought && own.may_go_with(tenant.as_ref(), has_moved)
+            {
                 match self.drawer.note_deletion(&own) {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
                     Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
@@ -258,7 +269,8 @@ impl Auditor {
         let moved =
             moved.map(|own| Box::new(Moved { own: own.receipt.clone(), shown: receipt.clone() }));
         let problem = contents.as_ref().err().map(one_line);
-        let problem = is_missing.then(|| MISSING.into()).or(problem);
+        let missing = kept.as_ref().filter(|_| is_missing);
+        let problem = missing.map(|own| own.explain_absence(MISSING)).or(problem);
         let (hashed, was_read) = contents.unwrap_or_default();
         let finding = Finding {
             version: Some(entry.label.version_id().to_string()),

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 
-use self::evidence::{Auditor, Reading};
+use self::evidence::{Auditor, Deletions, Reading};
 use self::report::Report;
 use super::Place;
 use super::drawer::DrawerOption;
@@ -48,6 +48,12 @@ pub(crate) struct Audit {
     // The gain was not measured. See journal/bug-audit-wrong-verdicts.md.
     #[arg(long)]
     accept_deletions: bool,
+    /// You have moved to this shard, so a file that you deleted here is also meant to go at the
+    /// shard that you left.
+    // It lets audits and restores pass when the old shard is gone. Off by default, since deleting a
+    // trial copy would drop the live file from restores. See journal/bug-trial-copy.md.
+    #[arg(long, requires = "accept_deletions")]
+    moved: bool,
     #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
@@ -64,10 +70,15 @@ impl Audit {
             (_, true) => Reading::OnlyIfInDoubt,
             _ => Reading::Unhashed,
         };
+        let deletions = match (self.accept_deletions, self.moved) {
+            (false, _) => Deletions::Refused,
+            (true, false) => Deletions::OfThisShard,
+            (true, true) => Deletions::AfterAMove,
+        };
         let report = match self.drawer.open_own(network.genesis().key) {
             Ok(drawer) => {
                 let auditor = Auditor::new(s3, network, drawer, reading);
-                auditor.audit(&self.place, self.accept_deletions).await
+                auditor.audit(&self.place, deletions).await
             }
             Err(error) => Report::empty(&self.place, network.genesis(), vec![one_line(&error)]),
         };
