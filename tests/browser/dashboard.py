@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.common.exceptions import WebDriverException
+from selenium.common.exceptions import TimeoutException, WebDriverException
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
@@ -40,7 +40,10 @@ class Browser(unittest.TestCase):
 
     def until(self, holds):
         """Parts of a page are replaced as it refreshes, so a step may have to be tried again."""
-        WebDriverWait(self.browser, PATIENCE_S, ignored_exceptions=[WebDriverException]).until(lambda _: holds())
+        try:
+            WebDriverWait(self.browser, PATIENCE_S, ignored_exceptions=[WebDriverException]).until(lambda _: holds())
+        except TimeoutException:
+            self.fail(f"waited in vain at {self.browser.current_url}, which shows {self.texts('body')}")
 
     def until_shown(self, selector, words):
         self.until(lambda: words in " ".join(" ".join(self.texts(selector)).split()))
@@ -57,10 +60,14 @@ class Living(Browser):
         self.open("receipt")
         self.browser.find_element(By.ID, "file").send_keys(str(Path(path).resolve()))
 
-    def test_1_a_receipt_is_valid_and_a_changed_one_is_not(self):
+    def homes_now(self) -> str:
+        """A receipt's page shows one moment and never refreshes, so each look must send it again."""
         self.check("receipt")
         self.until_shown("#verdict", "/<b>plates.fits (900.0 kB) was saved")
-        self.until_shown("#homes", "passing " + Path("holder").read_text()[:16])
+        return " ".join(" ".join(self.texts("#homes")).split())
+
+    def test_1_a_receipt_is_valid_and_a_changed_one_is_not(self):
+        self.until(lambda: "passing " + Path("holder").read_text()[:16] in self.homes_now())
         self.screenshot("receipt")
 
         forged = json.loads(Path("receipt").read_text())
