@@ -207,6 +207,63 @@ async fn balance_shows_the_later_half_of_verifiers_that_are_split() {
     assert_eq!(balance().await, 6, "one half can still be read");
 }
 
+/// Each wait takes at least 2 s. Stand-ins that hang note when each call first reaches them.
+#[tokio::test]
+async fn status_does_not_wait_anew_at_each_question_for_verifiers_that_hang() {
+    use protocol::calls::release::GetRelease;
+    use protocol::calls::report::GetStatus;
+    use protocol::calls::verifier::{CertifyCommittee, LacksShare, ReadClock, ReadHeight};
+    use protocol::calls::witness::ListAwaited;
+    use protocol::{Call, Peer, SecretKey};
+    use std::sync::{Arc, Mutex};
+    use std::time::{Duration, Instant};
+    type Calls = Arc<Mutex<std::collections::BTreeMap<&'static str, Instant>>>;
+    async fn hang<C: Call>(calls: Calls, _: protocol::PublicKey, _: C) -> C::Reply {
+        daemon::lock(&calls).entry(C::NAME).or_insert_with(Instant::now);
+        std::future::pending().await
+    }
+
+    let rig = Setup::default().start().await;
+    let (mut status, mut genesis) = (rig.status().await, rig.network().genesis().clone());
+    let mut seats = Vec::new();
+    for verifier in &mut genesis.committee.verifiers {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (key, address) = (SecretKey::generate(), listener.local_addr().unwrap().to_string());
+        verifier.peer = Peer { key: key.public(), address };
+        seats.push((listener, key));
+    }
+    status.committee = genesis.committee.clone();
+    let (calls, mut servers) = (Calls::default(), tokio::task::JoinSet::new());
+    for (seat, (listener, key)) in seats.into_iter().enumerate() {
+        let (router, status) = (net::Router::new(calls.clone()), status.clone());
+        let now = status.evidence.answered_at;
+        let router = match seat < 2 {
+            true => router
+                .route(|_, _, _: ReadHeight| async { Some(7) })
+                .route(move |_, _, _: GetStatus| std::future::ready(Some(status.clone())))
+                .route(move |_, _, _: ReadClock| async move { Some(now) }),
+            false => router
+                .route(hang::<CertifyCommittee>)
+                .route(hang::<ReadHeight>)
+                .route(hang::<GetStatus>)
+                .route(hang::<ReadClock>)
+                .route(hang::<GetRelease>)
+                .route(hang::<LacksShare>)
+                .route(hang::<ListAwaited>),
+        };
+        servers.spawn(net::serve(listener, &key, router, <_>::default()));
+    }
+    std::fs::write(rig.path("halted.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+    let said: Value = rig.cli(["status", "--network=halted.json", "--json"]).await.json();
+    assert_eq!(said["window"], status.window.0);
+
+    let mut calls = Vec::from_iter(daemon::lock(&calls).iter().map(|(name, at)| (*at, *name)));
+    calls.sort();
+    let rounds = calls.chunk_by(|one, next| next.0 - one.0 < Duration::from_millis(1500));
+    let rounds = Vec::from_iter(rounds.map(|round| Vec::from_iter(round.iter().map(|it| it.1))));
+    assert!(rounds.len() <= 2 && calls.len() >= 6, "it waited after each of {rounds:?}");
+}
+
 #[tokio::test]
 async fn a_newcomer_whose_consensus_address_is_out_of_reach_is_not_named() {
     let rig = Setup::default().start().await;

@@ -52,7 +52,20 @@ fn explain(stale: Stale) -> String {
 impl NetworkHealth {
     /// Asks the verifiers for the status, and then for the time.
     pub async fn fetch(network: &Network, timeout: Duration) -> Result<Self, NoAnswer> {
-        let status = network.ask_for_latest(&GetStatus, timeout, |it| it.window).await?;
+        Self::of(Self::latest_status(network, timeout).await?, network, timeout).await
+    }
+
+    /// The first half of [`Self::fetch`].
+    pub async fn latest_status(network: &Network, timeout: Duration) -> Result<Status, NoAnswer> {
+        network.ask_for_latest(&GetStatus, timeout, |it| it.window).await
+    }
+
+    /// The second half, which asks for the time.
+    pub async fn of(
+        status: Status,
+        network: &Network,
+        timeout: Duration,
+    ) -> Result<Self, NoAnswer> {
         Ok(Self::assess(status, network.wall_clock(timeout).await?, &network.genesis().profile))
     }
 

@@ -69,6 +69,9 @@ impl Network {
     ) -> Result<T, NoAnswer> {
         let mut committees = self.committee();
         let until_settled = async {
+            if whom == Whom::AboveFloor {
+                self.floor().boxed().await;
+            }
             self.confirm_committee().await;
             loop {
                 let committee = committees.borrow_and_update().clone();

@@ -16,7 +16,7 @@ use super::Network;
 use super::canvass::{Heard, Whom};
 
 const FOLLOW_PAUSE_SLOTS: u32 = 5;
-const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a verifier says of the committee that we know.
 enum Lead {

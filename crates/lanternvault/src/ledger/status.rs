@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use client::Network;
 use client::health::{HealthError, NetworkHealth};
 use client::s3::{Credentials, S3};
+use client::{Network, NoAnswer};
 use daemon::words::span;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -51,8 +51,8 @@ impl ShowStatus {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let network = self.network.visit()?;
         warn_if_insecure(&network.genesis().profile);
-        let health = match NetworkHealth::fetch(&network, ASK_TIMEOUT).await {
-            Ok(health) => health,
+        let report = match self.report(&network).await {
+            Ok(report) => report,
             Err(error) => {
                 let error = HealthError::from(error);
                 let (releases, witnesses) =
@@ -67,19 +67,28 @@ impl ShowStatus {
                 return Err(error.into());
             }
         };
-        let unproven = [health.warning(), health.shortfall(), silence(&network, &health).await];
-        let unproven = unproven.into_iter().flatten();
-        let status = health.status;
-        let (releases, shareless, witnesses) = tokio::join!(
-            Releases::of_all(&network, &status),
-            shareless(&network, &status),
-            missing_witnesses(&network)
+        out.show(&report, &report)
+    }
+
+    /// Each of the later questions waits for verifiers that hang, so they are all asked at once.
+    async fn report(&self, network: &Network) -> Result<Report, NoAnswer> {
+        let status = NetworkHealth::latest_status(network, ASK_TIMEOUT).await?;
+        let judged = async {
+            let health = NetworkHealth::of(status.clone(), network, ASK_TIMEOUT).await?;
+            let unproven = [health.warning(), health.shortfall(), silence(network, &health).await];
+            Ok((health.status, unproven.into_iter().flatten()))
+        };
+        let (judged, releases, shareless, witnesses) = tokio::join!(
+            judged,
+            Releases::of_all(network, &status),
+            shareless(network, &status),
+            missing_witnesses(network)
         );
+        let (status, unproven) = judged?;
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
         let warnings = warnings.chain(shareless).chain(witnesses);
         let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
-        let report = Report { status, releases, warnings, uploads_wait_for: self.holdup().await };
-        out.show(&report, &report)
+        Ok(Report { status, releases, warnings, uploads_wait_for: self.holdup().await })
     }
 
     async fn holdup(&self) -> Option<String> {
