@@ -9,6 +9,7 @@ from pathlib import Path
 
 from selenium import webdriver
 from selenium.common.exceptions import TimeoutException, WebDriverException
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
@@ -120,6 +121,17 @@ class Living(Browser):
 
 
 class FullSize(Browser):
+    def test_a_click_is_not_lost_when_the_page_refreshes_under_it(self) -> None:
+        def refreshes() -> int:
+            return self.browser.execute_script("return performance.getEntriesByType('resource').filter(it => it.initiatorType == 'fetch').length")
+
+        self.open()
+        self.until(lambda: ActionChains(self.browser).click_and_hold(self.browser.find_element(By.LINK_TEXT, "region-7")).perform() or True)
+        before = refreshes()
+        self.until(lambda: refreshes() >= before + 3)
+        ActionChains(self.browser).release().perform()
+        self.until_shown("#live", "200 nodes")
+
     def test_the_dark_region_comes_first_and_any_node_can_be_found(self):
         self.open()
         self.until_shown(".figure", "Short of three replicas 4,000,000 Nodes 3,000 Silent nodes 200")

@@ -9,7 +9,8 @@ async function refresh() {
       const html = await (await fetch(location.href)).text();
       const fresh = new DOMParser().parseFromString(html, "text/html").getElementById("live");
       const live = document.getElementById("live");
-      if (!live.isEqualNode(fresh)) live.replaceWith(fresh);
+      // A click is lost if its link is replaced while the button is down.
+      if (!live.matches(":active") && !live.isEqualNode(fresh)) live.replaceWith(fresh);
       gone.hidden = true;
     }
   } catch {
