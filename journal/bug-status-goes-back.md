@@ -25,3 +25,5 @@ We rejected a height in every answer, which would change every call, and a verif
 The test is `balance_shows_the_later_half_of_verifiers_that_are_split`, which runs the command against mock verifiers. A command takes one more round trip, and up to 0.75 s more if a verifier hangs. At first that was 2 s, which a reviewing model saw to be the whole timeout of some questions.
 
 **What remains.** A caller that reaches only the half that is behind cannot tell that from a halted ledger. Nodes and gateways have no floor, and the dashboard finds its own only once.
+
+Together these two fixes [made `status` slow in a halt](bug-status-slow-in-a-halt.md), which has been fixed too.
