@@ -1,5 +1,7 @@
 //! Nodes and gateways that cheat on pads and tails.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use cheat::{Kind, Payer, turn};
 use client::Network;
@@ -17,7 +19,7 @@ use protocol::{
 };
 use rig::{PATIENCE, Process, Rig, Setup, small_profile, wait_for, wait_for_some};
 
-use crate::cheating_nodes::{assert_only_these_were_ever_faulted, verifiers_logged};
+use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 
 /// So long that a segment stays masked for eight seconds, unless its owner completes it.
 pub(crate) const LONG_WINDOW_SLOTS: u32 = 32;
@@ -316,7 +318,11 @@ async fn replaced_with_a_seal_unshown() -> (Scene, ReplicaId, Credits) {
     let seat = sector.seats.iter().find(|seat| seat.node.key == scene.nodes[0].id).unwrap();
     scene.payer.save_batch(&sector, 0, 3).await.expect("it masks honestly");
     scene.payer.complete(&sector, 0).await;
-    let gave_up = async || verifiers_logged(&scene.rig, &["Seal", "Undelivered"]);
+    // The ledger takes the seal for unshown only on the word of 2f+1.
+    let has_given_up = |verifier: &Process| {
+        verifier.log().lines().any(|line| line.contains("Seal") && line.contains("Undelivered"))
+    };
+    let gave_up = async || scene.rig.verifiers().into_iter().filter(has_given_up).count() >= 3;
     wait_for("verifiers to give up on the seal", gave_up).await;
     scene.until_faulty().await;
     scene.rig.add_node("elsewhere").await;
@@ -470,16 +476,40 @@ async fn a_node_that_hands_over_each_seal_just_before_the_call_would_fail_is_fau
     // As for the `Dripper`. Two at a time, it would take three windows over these sectors.
     let scene = Scene::with(Kind::Dawdler, 52).await;
     let sectors = join_all((0..30).map(|_| scene.open())).await;
-    for sector in &sectors {
+    // All at once, or a slow machine would make seals no faster than the node hands them over.
+    join_all(sectors.iter().map(async |sector| {
         scene.payer.save_batch(sector, 0, 1).await.expect("it masks honestly");
         scene.payer.complete(sector, 0).await;
-    }
-    // One window to commit, and one for which verifiers wait.
-    let limit = scene.now().await.tick.after(2 * 52);
-    wait_for("a fault", async || {
-        assert!(scene.now().await.tick <= limit, "it stayed masked for two windows, unfaulted");
-        scene.status(0).await.faulty_replicas > 0
-    })
+    }))
     .await;
+    // One window to commit, and one for which verifiers wait. Their stalls are not the node's time.
+    let (mut limit, slot) = (scene.now().await.tick.after(2 * 52), scene.rig.profile().slot());
+    let is_faulty = wait_for("a fault", async || scene.status(0).await.faulty_replicas > 0);
+    let is_late = async {
+        let mut stalled = Duration::ZERO;
+        while scene.now().await.tick <= limit {
+            stalled += stalls_during(slot).await;
+            while stalled >= slot {
+                (limit, stalled) = (limit.after(1), stalled - slot);
+            }
+        }
+    };
+    tokio::select! {
+        () = is_faulty => {}
+        () = is_late => panic!("it stayed masked for two windows, unfaulted"),
+    }
     assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
+}
+
+/// Sleeps for about so long, and says for how much of that the machine did not run us. The verifiers
+/// are on the same cores.
+async fn stalls_during(time: Duration) -> Duration {
+    const NAP: Duration = Duration::from_millis(10);
+    let (began, mut stalled) = (Instant::now(), Duration::ZERO);
+    while began.elapsed() < time {
+        let asleep_at = Instant::now();
+        tokio::time::sleep(NAP).await;
+        stalled += asleep_at.elapsed().saturating_sub(2 * NAP);
+    }
+    stalled
 }
