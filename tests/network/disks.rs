@@ -8,6 +8,7 @@ use bytes::Bytes;
 use node::DiskConfig;
 use protocol::Receipt;
 use rig::{BUCKET, Process, Ran, Rig, Setup, allocated_bytes, random_bytes, wait_for};
+use tempfile::TempDir;
 
 use crate::endings::close_sectors;
 use crate::restores::batch_files;
@@ -324,16 +325,23 @@ async fn a_gateway_does_not_start_on_its_bare_mount_point_either() {
 }
 
 async fn assert_needs_its_disk(rig: &Rig, member: &Process, role: &str, first_file: &str) {
-    // A link to another file system stands in for a mount, which would need root.
+    assert_needs(another_file_system(member).path(), rig, member, role, first_file).await;
+}
+
+/// A link to this folder stands in for a mount, which would need root.
+fn another_file_system(member: &Process) -> TempDir {
     let device = |path: &Path| path.metadata().unwrap().dev();
     let others = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(Path::new);
     let other = others.into_iter().find(|it| device(it) != device(&member.dir)).unwrap();
-    let disk = tempfile::tempdir_in(other).unwrap();
+    tempfile::tempdir_in(other).unwrap()
+}
+
+async fn assert_needs(disk: &Path, rig: &Rig, member: &Process, role: &str, first_file: &str) {
     member.kill().await;
     fs::rename(&member.data_dir, rig.path("old")).unwrap();
-    symlink(&disk, &member.data_dir).unwrap();
+    symlink(disk, &member.data_dir).unwrap();
     member.restart().await;
-    wait_for("the disk to be used", async || disk.path().join(first_file).exists()).await;
+    wait_for("the disk to be used", async || disk.join(first_file).exists()).await;
     member.kill().await;
     fs::remove_file(&member.data_dir).unwrap();
     fs::create_dir(&member.data_dir).unwrap();
