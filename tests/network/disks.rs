@@ -317,6 +317,15 @@ async fn a_node_whose_folder_is_the_mount_point_does_not_start_without_its_disk(
     assert_needs_its_disk(&rig, &node, "node", "table-1").await;
 }
 
+#[tokio::test]
+async fn nor_does_one_that_was_killed_while_it_first_opened_that_disk() {
+    let (rig, node) = three_nodes().await;
+    let disk = another_file_system(&node);
+    // Opening a pipe that nobody reads never ends, so the node gets no further than making its table.
+    Ran::of(rig.command("mkfifo").arg(disk.path().join("table-mirror-1"))).await.ok();
+    assert_needs(disk.path(), &rig, &node, "node", "table-1").await;
+}
+
 /// It would acknowledge parts there, which are out of reach once the disk is mounted.
 #[tokio::test]
 async fn a_gateway_does_not_start_on_its_bare_mount_point_either() {
