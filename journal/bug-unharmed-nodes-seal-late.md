@@ -29,4 +29,24 @@ Reading found both. We do not know whether either played a part in the runs that
 - **A finished seal waited behind new pads.** Seals and pads took turns to be checked, and a pad kept its turn while it was written and synced. So on a slow disk a segment that was due could wait for a whole batch of pads.
   Their writes now take turns of their own. The test is `no_seal_waits_to_be_checked_while_a_pad_is_being_synced`. It costs one more segment of memory for each sealing thread.
 
+## A test of overload that shared its cores
+
+`nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_are_not_faulted` failed once in CI, where it shared four cores with other tests. One node failed window 2, and CI did not keep the reason.
+We ran it on four cores under several loads. A lone seal took about 2 s of them, and most segments had 18 s.
+
+| load | networks that failed | longest seal |
+|---|---|---|
+| none | 0 of 1 | about 5.5 s |
+| three such networks at once | 0 of 3 | 12.4 s |
+| the same, and half of each core taken from the 47th second | 2 of 3 | 23.5 s |
+| 12 busy loops and half of each core taken, both from the 27th second | 1 of 1 | 39.9 s |
+| three other tests' networks, and half of each core taken at times | 1 of 1 | 27.4 s |
+| no neighbours, and half of each core taken twice, for 15 s and 25 s | 0 of 1 | 9.8 s |
+
+Every fault that we read was an overdue seal, in window 2. Beside the busy loops, we followed one node's thread. It began its batch within 1.2 s, at normal priority, and was ready to run at every look.
+It got a ninth of a core, so 4.2 s of work took 38.7 s. At that share one lone seal would have used all the time, and the node owed eleven.
+
+Under the milder loads a node might have been in time if it never waited for other segments, filled spare lanes or lowered its priority. We did not test that. It plans to survive a slowdown of two times, and [a larger margin costs receipts and reads](seal-queue.md#what-each-part-gains).
+The node is unchanged. The promise is made for a node with cores of its own, so the test needs them too. They do not help if a host takes much more than half of each.
+
 **What remains.** A node whose cores are taken away is still late. `a_segment_is_in_time_although_other_programs_take_nearly_all_of_the_cores` is expected to fail.
