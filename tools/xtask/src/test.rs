@@ -46,7 +46,7 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
     })?;
     let mut nextest = Command::new(env!("CARGO"));
     // As many as `.config/pin-cores` has seats.
-    let threads = (thread::available_parallelism()?.get() * 3 / 4).max(1);
+    let threads = (thread::available_parallelism()?.get() / 2).max(1);
     nextest.args(run_tests).arg(format!("--test-threads={threads}")).args(names);
     let fuse = fs::File::options().write(true).open("/dev/fuse");
     if fuse.is_err() {
