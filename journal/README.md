@@ -439,7 +439,11 @@ These are fixed, or went with the code that had them:
 - [A fork's usage file outlives its catalogue](open-usage-of-a-fork.md)
 - [Tests that had been made weaker, and what restoring them showed](restored-tests.md)
 - [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
-- [Accepting the deletion of a trial copy drops the live file from restores](open-trial-copy.md)
+- [Accepting the deletion of a trial copy drops the live file from restores](bug-trial-copy.md)
 - [Leads that were left after the last fixes](leads-after-the-fixes.md)
 - [A hold got 200 for a file that had ended meanwhile](bug-hold-on-a-file-that-had-ended.md)
 - [The check after the last fix](check-after-the-fixes.md)
+- [The dashboard's test watched a page that never changes](bug-dashboard-test-watched-a-still-page.md)
+- [A node made its table before it recorded its disk's mount](bug-mount-recorded-after-the-table.md)
+- [Verifiers that were short of CPU never gave up on a node](bug-stalled-verifiers-never-give-up.md)
+- [`status` took 12 s while two verifiers hung](bug-status-slow-in-a-halt.md)
