@@ -20,7 +20,9 @@ Two of the network tests also had faults of their own.
 - The dawdler's test saved its 30 sectors one by one, so a slow machine made seals no faster than the node handed them over. It now saves them at once. Its limit of two windows also counted the verifiers' stalls, which the protocol does not. It now leaves out the time in which the machine did not run the test.
 - The tests of an unshown seal went on when one verifier had given up, but the ledger needs three. They now wait for three. We saw this in the code, and not in a run.
 
-With these changes all three passed under both loads that had failed them, in one run each. So did the other 24 tests of `cheating_tails.rs` and `outages.rs`, under the first load.
+With these changes all three passed under both loads, in one run each. So did the other 24 tests of `cheating_tails.rs` and `outages.rs`, under the first load.
+We then ran the three three more times under those loads, with other work on the same cores. The dripper's and the unshown seal's tests passed each time, but **the dawdler's failed each time, so it still depends on the machine's speed.**
+Twice its limit ran out, once just as three verifiers gave up. Its own stalls seem to understate theirs. Once a batch got no receipt in its setup, which saving 30 at once may have caused.
 Under that load the dawdler's test still fails if verifiers have no longest wait, and the unshown seal's test fails if a redemption need not show the seal.
 On a machine so slow that a cheater commits late, the dripper's and the dawdler's tests pass for that reason alone, as they did before.
 
