@@ -17,3 +17,18 @@ Independent testers, all models, reported these on efdfd516 and 85f0a966. None w
 | Nodes put released segments in the trash, and the ledger later wants them again | Seen in logs with no fault. They are probably batches that were never saved |
 | `mc mv` exits with 0 if it may not remove its sources, `rclone touch` rewrites a user's own `mode` of five digits, and `get … new/.` fails | Each seen once |
 | Five tests of `keeping` failed with nine networks on four cores | Their logs show too few verifiers answering, and timeouts. Starvation is likely, but was not shown |
+
+These were reported on b08ed0a3, also by models.
+
+| lead | evidence |
+|---|---|
+| `fail_stalled_check` records no unshown seal, so that node might redeem its copy without showing it | By reading |
+| An intact catalogue can give up an unacknowledged put with no doubt, so a later delete writes no tombstone. If the sector returns, a rebuild may show the file | By reading |
+| `is_a_term_old` relies on `furthest_paid`, which a hold on a hidden version can push beyond a term | By reading |
+| `keep_bucket` and `renewals::begin` stop at a page of 1,024 unaffordable files, even if later ones are affordable | By reading |
+| `s5cmd mv` to a local folder exits with 0 if it may not remove its sources | Seen twice. Nothing is lost |
+| A `DeleteBucket` got no answer after a gateway's pause | Seen once, on crowded cores |
+| After repeated kills of a large `put` and of its gateway, the upload stalled for over 90 s. In two runs a live node failed one window | Seen on three crowded cores |
+| `treasury replace-verifier` refused a newcomer of release 0.2 during an upgrade, with "cannot connect" | Seen once |
+| The guide's `rsync -a` keeps withdrawn marks in the backup. A restore that lacks an access key ignores that key's marks from release 0.1. `get OLD.receipt` can put a deleted file back among the receipts | By reading |
+| `Drawer::keep` prefers a dead sealed receipt to a masked one for a duplicate lane, and a fixity report does not say that the gateway was read-only | By reading |

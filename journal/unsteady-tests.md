@@ -22,3 +22,22 @@ Their margin is still thin: they cannot pass on a processor that takes half as l
 `a_node_that_hands_over_each_seal_just_before_the_call_would_fail_is_faulty` failed there as well. It needs 30 seals to queue up, but its setup made one in 2.2 s, and the node hands one over in 2.6 s. So by those rates the node never fell a window behind. It has since been changed, and [the verifiers had a bug too](bug-stalled-verifiers-never-give-up.md).
 
 The next failure of any of them [will show its logs](bug-failures-left-no-evidence.md).
+
+## Six failures in one run of CI
+
+b08ed0a3 passed a whole run and then failed six tests in the next, on the same machine. CI kept the message of only one, so for the other five we know a cause that reproduces the failure, and not that it was CI's.
+By the times of files that the tests left, the machine was much slower for some minutes. We later watched its host take 55% of all 32 cores for two minutes, which was about nine tenths of what we asked for.
+We imitated that with real-time processes that take a share of each core in bursts.
+
+| test | cause | change |
+|---|---|---|
+| Three in `cheating_tails.rs` | [Stalled verifiers never gave up on a node](bug-stalled-verifiers-never-give-up.md) | The verifier, and two tests. The dawdler's still fails if over 70% of the processor is taken |
+| `a_node_whose_folder_is_the_mount_point_does_not_start_without_its_disk` | [The node recorded its mount too late](bug-mount-recorded-after-the-table.md) | The node |
+| `the_dashboard_follows_a_living_network_and_checks_its_receipts` | [It watched a page that never changes](bug-dashboard-test-watched-a-still-page.md) | The test |
+| `nodes_that_are_offered_twice_what_they_can_seal…` | [Other tests took the nodes' cores](bug-unharmed-nodes-seal-late.md), which is a known issue | It has cores of its own. The node is unchanged |
+
+**We also made CI less crowded,** with two networks on each four cores in place of three. That fixes no bug, and it makes the suite gentler: two of the bugs above showed only because the cores were short.
+We did it after each failure had been reproduced under the old load. The tests keep real deadlines of 2 s, so a host that takes most of the processor for minutes can still fail them.
+
+**Failures that we saw under imitated stalls, and did not explain.** With 60% taken in bursts of 150 ms and three networks on four cores, the ledger stopped at height 50 in `verifiers_whose_links_fill_up_fault_nobody` and in `late_replayed_and_borrowed_proofs…`.
+During the host's own stall, `a_dry_run_names_what_put_then_sends_and_changes_nothing` failed because its proofs were out of date.
