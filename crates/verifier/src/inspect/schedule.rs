@@ -70,6 +70,7 @@ pub struct Schedule {
     weights: Weights,
     swept_at: Instant,
     troubled: bool,
+    maybe_away: BTreeSet<NodeId>,
 }
 
 struct Case {
@@ -110,6 +111,7 @@ impl Schedule {
             weights: Weights::default(),
             swept_at: now,
             troubled: false,
+            maybe_away: BTreeSet::new(),
         }
     }
 
@@ -170,7 +172,10 @@ impl Schedule {
         case.finding = match examined {
             Examined::Sound => Some(Finding::Sound),
             Examined::Forged => Some(Finding::Forged),
-            Examined::StuckAt(_) => case.fail(now, &policy, self.troubled),
+            Examined::StuckAt(_) => {
+                let is_unfair = self.troubled || self.maybe_away.contains(&case.duty.node);
+                case.fail(now, &policy, is_unfair)
+            }
         };
     }
 
@@ -178,6 +183,7 @@ impl Schedule {
     pub fn poll_tasks(&mut self, now: Instant, docket: &impl Docket, health: &Health) -> Vec<Task> {
         let level = health.is_level(now);
         self.troubled = health.troubled || !level;
+        self.maybe_away.clone_from(&health.maybe_away);
         let mut scopes = Vec::new();
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now, health.stalled_percent);
@@ -222,7 +228,8 @@ impl Schedule {
         for (serial, case) in &mut self.cases {
             let was_pausing = is_retrying(case) && pausing.contains(&case.party());
             let is_held_up = was_pausing || awaited.contains(&case.party());
-            if !is_held_up || !case.duty.present || case.finding.is_some() {
+            let is_there = case.duty.present && !self.maybe_away.contains(&case.duty.node);
+            if !is_held_up || !is_there || case.finding.is_some() {
                 continue;
             }
             let policy = Policy::of(case.duty.scope, &self.profile);

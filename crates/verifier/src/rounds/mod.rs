@@ -18,11 +18,11 @@ mod start;
 mod view;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use protocol::threshold::{NetworkSignature, SignatureShare};
-use protocol::{Committee, Profile, RoundId, RoundOpened, UnixTime, Vote};
+use protocol::{Committee, NodeId, Profile, RoundId, RoundOpened, UnixTime, Vote};
 
 pub(crate) use judge::time_to_notice_isolation;
 pub use judge::{Abstention, Heard, Hearing, Judgement};
@@ -75,6 +75,9 @@ pub struct Health {
     pub troubled: bool,
     /// How much of a wait for a node is put down to its own stalls, while it is not troubled.
     pub stalled_percent: u32,
+    /// The nodes that are silent while it stalls. It may be abstaining from their slots, and the
+    /// ledger would then not learn that they are away.
+    pub maybe_away: BTreeSet<NodeId>,
     /// The seats of the verifiers that it does not hear from.
     pub down: Vec<usize>,
     /// How long packets have lately waited on its own link.
@@ -272,6 +275,7 @@ impl Rounds {
             confirmed_until: self.peers.confirmed_until(),
             troubled: attention < quarter || is_link_bad || !self.reach.is_in_touch(now),
             stalled_percent: (100.0 * stalled).ceil() as u32,
+            maybe_away: if stalled > 0.0 { self.reach.silent.clone() } else { BTreeSet::new() },
             down: self.peers.down(now),
             link_queue: self.watchdog.link_queue(now),
         }

@@ -1,10 +1,11 @@
 //! What the slots have shown of whether we can reach the nodes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use protocol::Profile;
+use protocol::{NodeId, Profile};
 
-use super::judge::{Hearing, time_to_notice_isolation};
+use super::judge::{Heard, Hearing, time_to_notice_isolation};
 
 pub(super) struct Reach {
     /// When the latest challenges left, and for how long they show that we reach the nodes.
@@ -13,12 +14,20 @@ pub(super) struct Reach {
     isolated: bool,
     /// When the challenges left of the latest slot that found us cut off.
     isolated_at: Option<Instant>,
+    /// The nodes that sent no proof when we last challenged them.
+    pub(super) silent: BTreeSet<NodeId>,
 }
 
 impl Reach {
     pub(super) fn new(profile: &Profile) -> Self {
         let in_touch_for = time_to_notice_isolation(profile);
-        Self { asked_at: None, in_touch_for, isolated: false, isolated_at: None }
+        Self {
+            asked_at: None,
+            in_touch_for,
+            isolated: false,
+            isolated_at: None,
+            silent: BTreeSet::new(),
+        }
     }
 
     /// Slots overlap, so one may end after a later one, which then has the newer news.
@@ -30,6 +39,12 @@ impl Reach {
         if asked_at >= self.asked_at {
             self.asked_at = asked_at;
             self.isolated = isolated;
+            for Hearing { node, heard, .. } in hearings {
+                match heard {
+                    Heard::Proof { .. } => self.silent.remove(node),
+                    Heard::Nothing | Heard::Nonsense => self.silent.insert(*node),
+                };
+            }
         }
     }
 

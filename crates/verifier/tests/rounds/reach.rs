@@ -45,3 +45,21 @@ fn a_verifier_that_runs_half_of_the_time_goes_on_timing_the_nodes() {
     assert_eq!((half.troubled, half.stalled_percent), (false, 34));
     assert!(most.troubled);
 }
+
+#[test]
+fn a_silent_node_may_be_away_only_while_we_stall() {
+    let after_a_stall = |stall_ms: u64| {
+        let began = Instant::now();
+        let mut rounds = rounds(began);
+        let answered = Heard::Proof { arrived: began, bad: Vec::new() };
+        hear(&mut rounds, began, Heard::Nothing);
+        let hearing = |node, heard| Hearing { node, present: true, left: began, heard };
+        let hearings = vec![hearing(NodeId(0), answered), hearing(NodeId(1), Heard::Nothing)];
+        rounds.handle_hearings(RoundId(1), true, hearings);
+        for millis in (10 + stall_ms..=500).step_by(10) {
+            rounds.poll_tasks(began + Duration::from_millis(millis));
+        }
+        Vec::from_iter(rounds.health(began + DEADLINE).maybe_away)
+    };
+    assert_eq!([100, 250].map(after_a_stall), [vec![], vec![NodeId(1)]]);
+}
