@@ -28,3 +28,5 @@ On a machine so slow that a cheater commits late, the dripper's and the dawdler'
 
 **The cost.** Busy verifiers can now fail a node that delivers nothing, as idle ones always could. No message, ledger rule or stored format changed, and the write path is untouched.
 Verifiers that have under a quarter of their time still give up on nobody. We left that, since their slowness must never be a node's fault.
+
+This fix [first faulted nodes that were in maintenance](bug-stalled-verifiers-timed-an-absent-node.md).
