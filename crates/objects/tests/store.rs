@@ -6,6 +6,8 @@ mod accounts;
 mod doubts;
 #[path = "store/duplicates.rs"]
 mod duplicates;
+#[path = "store/lost_sectors.rs"]
+mod lost_sectors;
 #[path = "store/renewals.rs"]
 mod renewals;
 #[path = "store/seals.rs"]

@@ -16,9 +16,9 @@ use objects::{Content, Failure, Options, Part, Plan, Query, Store, Write};
 use protocol::{Retention, RetentionMode, UnixTime};
 use tenants::{Access, Authority, Scope};
 
-use crate::doubts::save_and_hide;
+use crate::doubts::{copy_files, save_and_hide};
 use crate::renewals::{claim_of, until};
-use crate::{contents, options_in, run, run_with, start, write};
+use crate::{contents, options_in, run, run_with, run_witnessed, start, write};
 
 const DAY_MS: i64 = 24 * 3600 * 1000;
 
@@ -104,6 +104,35 @@ async fn an_empty_or_an_old_catalogue_gets_the_last_sending_of_each_part() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_catalogue_that_passes_for_intact_has_a_later_upload_before_it_has_caught_up() {
+    let (standin, folder) = start(3).await;
+    let [home, old] = ["gateway", "old"].map(|name| folder.path().join(name));
+    let witness = || catalogue::Witness::of(&folder.path().display().to_string());
+    let upload = run_witnessed(&standin, options_in(&home), witness(), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        copy_files(&home, &old);
+        let upload = begin(store).await;
+        send(store, (upload, 1), b"some bytes").await;
+        upload
+    })
+    .await;
+    shell(folder.path(), "cp -r gateway/spool gateway/uploads old");
+    standin.change(|world| (world.halted, world.free_pads) = (true, 0));
+    let options = Options { shared_dir: old, ..options_in(&home) };
+    run_witnessed(&standin, options, witness(), async |store| {
+        assert!(!store.has_caught_up());
+        until("an answer", async || {
+            let found = store.reads.upload(&name(), upload).await;
+            assert!(!matches!(found, Ok(None)), "an acknowledged upload is denied");
+            found.is_ok()
+        })
+        .await;
+        assert_eq!(store.reads.parts(upload).await.unwrap().len(), 1);
+    })
+    .await;
 }
 
 #[tokio::test]
