@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::batch::BatchStatus;
 use super::batch_index::BatchIndex;
+use super::recover::Dropped;
 use super::sealed::SealedPrefix;
 use super::{Archive, Duplicate, Floors, OpenSectors, RecoverError, Soundness};
 
@@ -37,10 +38,12 @@ pub(crate) struct Survey {
     /// The stranded batches that only their headers show to be saved.
     without_certificates: Mutex<HashSet<((SectorId, u32), Batch)>>,
     lost: BTreeSet<SectorId>,
+    /// The segments of lost sectors that may yet be read.
+    pub(crate) spared: BTreeSet<(SectorId, u32)>,
     /// Those of the lost sectors that a search could not list.
     passed_over: Mutex<BTreeSet<SectorId>>,
     /// For each sector with an entry that lacks a piece, those of them that may have held it.
-    blamed: Mutex<BTreeMap<SectorId, BTreeSet<SectorId>>>,
+    blamed: Mutex<BTreeMap<SectorId, Dropped>>,
     pub(crate) closing: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
@@ -128,6 +131,7 @@ impl Survey {
             saved_again: Mutex::default(),
             without_certificates: Mutex::default(),
             lost,
+            spared: BTreeSet::new(),
             passed_over: Mutex::default(),
             blamed: Mutex::default(),
             closing: BTreeSet::new(),
@@ -158,12 +162,22 @@ impl Survey {
     }
 
     /// Notes that an entry in this segment names a batch which was not found from `floor` on.
-    pub(crate) fn note_missing_piece(&self, home: &Found, floor: SectorId) {
+    pub(crate) fn note_missing_piece(&self, home: &Found, floor: SectorId, version: Option<u64>) {
         let lost = Vec::from_iter(lock(&self.passed_over).range(floor..).copied());
-        lock(&self.blamed).entry(home.sector.id).or_default().extend(lost);
+        if !lost.is_empty() {
+            let mut blamed = lock(&self.blamed);
+            let dropped = blamed.entry(home.sector.id).or_default();
+            dropped.lost.extend(lost);
+            dropped.newest = dropped.newest.max(version);
+        }
     }
 
-    pub(crate) fn blamed_by(&self, sector: SectorId) -> BTreeSet<SectorId> {
+    pub(crate) fn gives_up(&self, id: SectorId, segments: Range<u32>) -> bool {
+        self.lost.contains(&id)
+            && self.spared.range((id, segments.start)..(id, segments.end)).next().is_none()
+    }
+
+    pub(crate) fn blamed_by(&self, sector: SectorId) -> Dropped {
         lock(&self.blamed).get(&sector).cloned().unwrap_or_default()
     }
 
@@ -230,23 +244,25 @@ impl Survey {
         for (id, look) in sectors.iter().zip(looks.await) {
             match look {
                 Ok(segments) => unlisted.extend(segments),
-                Err(error) => failures.push((*id, error)),
+                Err(error) => failures.push((*id, 0..u32::MAX, error)),
             }
         }
         unlisted.retain(|segment| lists_sealed || segment.sealed_root().is_none());
         let list = |segment: Found| async move {
             let error = self.batches_in(&segment).await.err()?;
             let stranded = self.stranded_in(&segment, &error).await;
-            Some((segment.sector.id, stranded.err().unwrap_or(error)))
+            let (id, index) = segment.position();
+            Some((id, index..index + 1, stranded.err().unwrap_or(error)))
         };
         let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
         failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
-        failures.retain(|(id, error)| {
-            let counts = error.is_general() || error.is_intact() || !self.lost.contains(id);
+        failures.retain(|(id, segments, error)| {
+            let counts =
+                error.is_general() || error.is_intact() || !self.gives_up(*id, segments.clone());
             lock(&self.passed_over).extend((!counts).then_some(*id));
             counts
         });
-        failures.pop().map(|(_, error)| error)
+        failures.pop().map(|(_, _, error)| error)
     }
 
     /// Lists a sector's segments, and certifies those that are sealed.

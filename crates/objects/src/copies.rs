@@ -11,12 +11,17 @@ use catalogue::{Term, batches_of};
 use client::health::{Condition, Footprint, HealthChecker};
 use futures::FutureExt;
 use metadata::names::Serial;
-use protocol::calls::report::{Standing, StatusOf};
+use protocol::calls::report::{NodeStatus, Standing, StatusOf};
 use protocol::{Claim, LaneId, Receipt, SectorId, SectorInfo, Window};
 
 use crate::context::ASK_TIMEOUT;
 use crate::expiry::{Ends, Expiry};
 use crate::failure::Failure;
+
+/// Whether a node is silent, and has been evicted or has given notice.
+pub(crate) fn has_departed(node: &NodeStatus) -> bool {
+    matches!((&node.standing, node.present), (Standing::Leaving, false) | (Standing::Left(_), _))
+}
 
 /// What came of looking for a better copy of a version.
 #[derive(PartialEq, Eq)]
@@ -64,9 +69,8 @@ impl Expiry {
         }
         for holder in sector.holders() {
             let status = self.network.ask(&StatusOf(holder.node.key), ASK_TIMEOUT).await?;
-            match status.map(|it| (it.standing, it.present)) {
-                Some((Standing::Leaving, false) | (Standing::Left(_), _)) => {}
-                _ => return Ok(false),
+            if !status.as_ref().is_some_and(has_departed) {
+                return Ok(false);
             }
         }
         Ok(true)

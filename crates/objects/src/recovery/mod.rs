@@ -10,6 +10,7 @@
 
 mod doubts;
 mod horizons;
+mod lost_sectors;
 mod read_back;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use protocol::{Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, Secto
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::lost_sectors::Waits;
 use self::read_back::{Attempt, ReadBack};
 use crate::context::{ASK_TIMEOUT, Handles, Options};
 use crate::failure::CatchUpError;
@@ -69,6 +71,7 @@ pub(crate) struct Recovery {
     statements: StatementFile,
     leadership: Arc<Leadership>,
     lost_sectors: Vec<SectorId>,
+    waits: Mutex<Waits>,
     /// Until then, a node that is restarting or cut off costs a rebuild only time.
     wait_for_gaps: Duration,
     /// The floor of the last bookmark that we saw.
@@ -100,6 +103,7 @@ impl Recovery {
             statements: handles.statements.clone(),
             leadership: leadership.clone(),
             lost_sectors: options.lost_sectors.clone(),
+            waits: Mutex::new(Waits::new(until_repair)),
             wait_for_gaps: options
                 .stale_after()
                 .map_or(until_repair, |after| after.min(until_repair)),
@@ -196,7 +200,7 @@ impl Recovery {
             future::ok(())
         };
         let gaps = survey.gaps();
-        self.read_back(gaps, note).await?;
+        self.read_back(gaps, BTreeSet::new(), note).await?;
         let unreadable = lock(&unreadable).clone();
         for sector in &unreadable {
             survey.progress.held.remove(sector);
@@ -365,7 +369,8 @@ impl Recovery {
             }
             self.narrow_gap(gap, attempt).await
         };
-        self.read_back(gaps, narrow).await?;
+        let spared = Box::pin(self.spared_segments(&gaps, is_intact)).await?;
+        self.read_back(gaps, spared, narrow).await?;
         Ok(self.catalogue.gaps().await?)
     }
 
@@ -397,12 +402,14 @@ impl Recovery {
     async fn read_back<F: Future<Output = Result<(), CatchUpError>>>(
         &self,
         gaps: Vec<Gap>,
+        spared: BTreeSet<(SectorId, u32)>,
         done: impl Fn(Gap, Attempt) -> F,
     ) -> Result<(), CatchUpError> {
         // A second copy of a batch changes no answer, so it need not outwait any predecessor.
         let (leadership, [lease, _]) = (self.leadership.clone(), self.catalogue.leases().await?);
         let open = Box::new(move || leadership.open_sectors(lease));
-        ReadBack::run(&self.archive, open, &self.catalogue, &self.lost_sectors, gaps, done).await
+        let lost = (&self.lost_sectors[..], spared);
+        ReadBack::run(&self.archive, open, &self.catalogue, lost, gaps, done).await
     }
 
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.

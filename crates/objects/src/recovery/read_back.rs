@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
+use archive::{Archive, Dropped, Floors, Found, OpenSectors, RecoverError};
 use catalogue::{Catalogue, Gap};
 use futures::{StreamExt, TryStreamExt, future, stream};
+use metadata::names::Serial;
 use protocol::SectorId;
 use tokio::sync::Semaphore;
 
@@ -28,24 +29,26 @@ pub(super) struct Attempt {
     pub(super) is_given_up: bool,
     /// The lost sectors to blame for that: its own, or those in which its entries' pieces may lie.
     pub(super) lost: BTreeSet<SectorId>,
+    /// The newest of its entries that was given up for want of a piece.
+    pub(super) newest_dropped: Serial,
 }
 
 /// One attempt at some gaps.
 pub(super) struct ReadBack<'a> {
     catalogue: &'a Catalogue,
-    lost_sectors: &'a [SectorId],
     recovery: archive::Recovery,
     segments: Semaphore,
 }
 
 impl<'a> ReadBack<'a> {
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
-    /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
+    /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up,
+    /// unless it is `spared`.
     pub(crate) async fn run<F: Future<Output = Result<(), CatchUpError>>>(
         archive: &Archive,
         open_sectors: OpenSectors,
         catalogue: &'a Arc<Catalogue>,
-        lost_sectors: &'a [SectorId],
+        (lost_sectors, spared): (&[SectorId], BTreeSet<(SectorId, u32)>),
         gaps: Vec<Gap>,
         done: impl Fn(Gap, Attempt) -> F,
     ) -> Result<(), CatchUpError> {
@@ -62,11 +65,12 @@ impl<'a> ReadBack<'a> {
             async move { catalogue.recorded_from(batch, versions).await.unwrap_or_default() }
         };
         let recovery = archive::Recovery::new(archive, lost_sectors, floors)
+            .sparing(spared)
             .closing(gaps.iter().map(|gap| gap.sector))
             .saving_again(open_sectors)
             .skipping(recorded);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
-        let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
+        let (this, done) = (&Self { catalogue, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let attempt = this.read_gap(&gap).await?;
             done(gap, attempt).await
@@ -95,25 +99,31 @@ impl<'a> ReadBack<'a> {
         if let Some((_, error)) = unread.first() {
             tracing::warn!(%sector, %error, "cannot certify a sector's files yet, and will try again");
         }
-        let is_given_up = !unreadable.is_empty() && self.lost_sectors.contains(&sector);
-        match unreadable.first() {
-            Some((_, error)) if is_given_up => {
-                tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
-            }
-            Some((_, error)) => {
-                tracing::warn!(
-                    %sector, %error,
-                    "cannot read all the names in a sector, and will try again. If it is lost for \
-                     good, name it in `lost_sectors`"
-                );
-                unread.extend(unreadable);
-            }
-            None => {}
+        let (given_up, awaited): (Vec<_>, Vec<_>) = unreadable
+            .into_iter()
+            .partition(|(segments, _)| self.recovery.gives_up(sector, segments.clone()));
+        if let Some((_, error)) = given_up.first() {
+            tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
         }
+        if let Some((_, error)) = awaited.first() {
+            tracing::warn!(
+                %sector, %error,
+                "cannot read all the names in a sector, and will try again. If it is lost for \
+                 good, name it in `lost_sectors`, and have its nodes evicted if they are gone"
+            );
+        }
+        unread.extend(awaited);
         let unread = unread.into_iter().map(|(segments, _)| segments).collect();
-        let mut lost = self.recovery.lost_sectors_behind(sector);
-        lost.extend(is_given_up.then_some(sector));
-        Ok(Attempt { unread, has_ended: false, is_given_up: !lost.is_empty(), lost })
+        let Dropped { mut lost, newest } = self.recovery.dropped_from(sector);
+        lost.extend(given_up.first().map(|_| sector));
+        let newest_dropped = Serial(newest.unwrap_or_default().cast_signed());
+        Ok(Attempt {
+            unread,
+            has_ended: false,
+            is_given_up: !lost.is_empty(),
+            lost,
+            newest_dropped,
+        })
     }
 
     /// Records a segment's entries, and returns the reason if any may be missing.
