@@ -4,9 +4,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catalogue::Statement;
+use catalogue::{Catalogue, SavedStatement, Statement};
+use client::Reader;
+use futures::TryStreamExt;
 use protocol::PublicKey;
 use tokio::sync::{Mutex, MutexGuard};
+
+use crate::failure::Failure;
 
 /// It is beside the tenants' file, which has the other side of their accounts and is backed up.
 #[derive(Clone)]
@@ -51,4 +55,16 @@ impl StatementFile {
     fn error(&self, cause: io::Error) -> StatementError {
         StatementError { path: self.0.clone(), cause }
     }
+}
+
+/// Reads the file's copy on the network, unless the catalogue has forgotten it.
+pub(crate) async fn read_copy(
+    catalogue: &Catalogue,
+    reader: &Reader,
+    copy: &SavedStatement,
+) -> Result<Option<Statement>, Failure> {
+    let Some(claim) = catalogue.claim(copy.version).await? else { return Ok(None) };
+    let json = reader.read(&claim, 0..claim.entry.size_bytes());
+    let json = json.map_ok(Vec::from).try_concat().await?;
+    serde_json::from_slice(&json).map(Some).map_err(|error| Failure::Gateway(error.to_string()))
 }

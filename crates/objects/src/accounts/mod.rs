@@ -8,7 +8,6 @@ use std::sync::Arc;
 use archive::Draft;
 use catalogue::{Catalogue, Usage};
 use client::Network;
-use futures::TryStreamExt;
 use metadata::charges::Period;
 use metadata::names::{Bucket, Name};
 use metadata::schedule::Schedule;
@@ -23,7 +22,7 @@ use crate::context::{Handles, Options};
 use crate::failure::Failure;
 use crate::leadership::Leadership;
 use crate::reads::Reads;
-use crate::statements::StatementFile;
+use crate::statements::{StatementFile, read_copy};
 
 /// Prices, and the tenants' credit.
 pub struct Accounts {
@@ -226,12 +225,9 @@ impl Accounts {
         let take_in = async {
             if let Some(saved) = self.catalogue.saved_statement().await?
                 && saved.may_be_news
-                && let Some(claim) = self.catalogue.claim(saved.version).await?
+                && let Some(statement) =
+                    read_copy(&self.catalogue, self.reads.reader(), &saved).await?
             {
-                let json = self.reads.reader().read(&claim, 0..claim.entry.size_bytes());
-                let json = json.map_ok(Vec::from).try_concat().await?;
-                let statement = serde_json::from_slice(&json);
-                let statement = statement.map_err(|error| Failure::Gateway(error.to_string()))?;
                 self.catalogue.restore_usage(statement).await?;
             }
             Ok::<_, Failure>(())

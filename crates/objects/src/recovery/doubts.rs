@@ -15,6 +15,9 @@ impl Recovery {
     pub(super) async fn narrow_gap(&self, gap: Gap, attempt: Attempt) -> Result<(), CatchUpError> {
         // In a long wait, the pieces of an entry that is read at last may have ended elsewhere.
         let was_awaited = gap.horizon.is_some() && attempt.unread.is_empty();
+        if was_awaited {
+            self.take_in_saved_doubts().await;
+        }
         if attempt.has_ended || attempt.is_given_up || was_awaited {
             let _editing = self.statements.lock().await;
             let last = self.statements.read().await?;

@@ -12,6 +12,7 @@ mod doubts;
 mod horizons;
 mod lost_sectors;
 mod read_back;
+mod saved_doubts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -24,6 +25,7 @@ use client::{Network, NoAnswer, SubmitError};
 use daemon::lock;
 use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
+use metadata::names::Serial;
 use metadata::schedule::Schedule;
 use proof::{Layout, SectorRoot};
 use protocol::calls::question::{Locate, Now, SectorsOf};
@@ -81,6 +83,8 @@ pub(crate) struct Recovery {
     own_roots: Mutex<BTreeMap<SectorId, SectorRoot>>,
     /// The sectors that the last attempt at a takeover could not close.
     unclosed: Mutex<BTreeSet<SectorId>>,
+    /// The last copy of the usage file that was read, and the serial below which it doubts files.
+    saved_doubt: Mutex<Option<(Serial, Serial)>>,
     saves: Saves,
     upload_notes: UploadNotes,
 }
@@ -110,6 +114,7 @@ impl Recovery {
             floor: Mutex::default(),
             own_roots: Mutex::default(),
             unclosed: Mutex::default(),
+            saved_doubt: Mutex::default(),
             saves: Saves::default(),
             upload_notes: UploadNotes::under(&options.shared_dir),
         }
@@ -371,6 +376,9 @@ impl Recovery {
         };
         let spared = Box::pin(self.spared_segments(&gaps, is_intact)).await?;
         self.read_back(gaps, spared, narrow).await?;
+        if !is_intact {
+            self.take_in_saved_doubts().await;
+        }
         Ok(self.catalogue.gaps().await?)
     }
 

@@ -10,17 +10,19 @@ use super::Retention;
 use crate::failure::Failure;
 
 impl Retention {
-    /// Saves a new copy before the last can end. Every charge that the last lacks outlasts it.
+    /// Saves a new copy before the last can end. Every charge that the last lacks outlasts it. A
+    /// doubt has no entry, so a new one needs a new copy at once.
     pub(crate) async fn refresh_usage(self: &Arc<Self>) -> Result<(), Failure> {
         let last = self.catalogue.saved_statement().await?.map(|it| it.window).unwrap_or_default();
         if self.catalogue.incomplete().is_some()
-            || last.after(self.profile.term_windows) > self.resave_horizon().await?
+            || (!self.recovery.has_unsaved_doubts().await?
+                && last.after(self.profile.term_windows) > self.resave_horizon().await?)
         {
             return Ok(());
         }
         let name = Name::of_usage(self.network.time().await?.window);
         self.accounts.save_usage().await?;
-        let statement = self.statements.read().await?;
+        let statement = self.catalogue.with_doubts(self.statements.read().await?).await?;
         if !statement.has_charges() || !self.leadership.is_leader() {
             return Ok(());
         }
