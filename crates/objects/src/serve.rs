@@ -126,6 +126,7 @@ async fn catch_up(
     if is_intact {
         tracing::info!("the catalogue is as it was left, so reads are served while we catch up");
         open();
+        restore_uploads(store).await;
     }
     let halt = witness.as_ref().filter(|it| it.is_shared());
     let halt = halt.map(|witness| store.leadership.until_vouched_for_in_a_halt(witness, &known));
@@ -135,10 +136,12 @@ async fn catch_up(
         Some(()) = OptionFuture::from(halt) => {
             tracing::info!("the ledger is halted, but the catalogue is as it was left, so reads are served");
             open();
+            restore_uploads(store).await;
             store.leadership.until_halt_is_over().await;
             return Err("the ledger is no longer halted");
         }
     };
+    store.reads.allow_uploads();
     store.accounts.take_in_saved_usage().await;
     // Only a write can make a predecessor's answers stale.
     while !insist(|| store.handles.catalogue.has_outwaited(lease)).await {
@@ -156,6 +159,11 @@ async fn catch_up(
     store.handles.catalogue.set_doubting(false);
     open();
     Ok(lease)
+}
+
+async fn restore_uploads(store: &Store) {
+    insist(|| store.recovery.restore_uploads()).await;
+    store.reads.allow_uploads();
 }
 
 async fn recover(

@@ -1,6 +1,7 @@
 //! What the catalogue says, for callers that have made any check that the answer needs.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
 use catalogue::{Basis, Incomplete, Page, Part, Plan, Query, Version};
 use metadata::lock::Lock;
@@ -98,9 +99,20 @@ impl Reads {
         Ok(page)
     }
 
+    /// Lets uploads be looked up, once the catalogue has taken in their notes.
+    pub(crate) fn allow_uploads(&self) {
+        self.knows_uploads.store(true, Ordering::Release);
+    }
+
+    fn check_uploads(&self) -> Result<(), Failure> {
+        let behind = || Failure::Network("the gateway is catching up with its uploads".into());
+        self.knows_uploads.load(Ordering::Acquire).then_some(()).ok_or_else(behind)
+    }
+
     /// Clients resume what is listed. So it leaves out the uploads that an unread sector may have
     /// ended, which cannot be completed, and those that one which was given up may have.
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {
+        self.check_uploads()?;
         let incomplete = self.catalogue.incomplete();
         let mut page = self.catalogue.list_uploads(query).await?;
         page.items.retain(|upload| !incomplete.is_some_and(|it| it.may_supersede(upload.serial)));
@@ -109,6 +121,7 @@ impl Reads {
     }
 
     pub async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>, Failure> {
+        self.check_uploads()?;
         Ok(self.catalogue.parts(id).await?)
     }
 
@@ -121,6 +134,7 @@ impl Reads {
     }
 
     pub async fn upload(&self, name: &Name, id: Serial) -> Result<Option<Plan>, Failure> {
+        self.check_uploads()?;
         Ok(self.catalogue.upload(name, id).await?)
     }
 

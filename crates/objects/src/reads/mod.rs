@@ -5,6 +5,7 @@ mod sealed;
 mod settings;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use archive::Archive;
@@ -43,6 +44,8 @@ pub struct Reads {
     stale_from: Option<Instant>,
     /// Whether the catalogue is served as it is, without the ledger.
     is_read_only: bool,
+    /// Whether the catalogue is known to lack no unfinished upload.
+    knows_uploads: AtomicBool,
     /// For better copies of files that could not be read.
     searches: Arc<Semaphore>,
 }
@@ -66,6 +69,7 @@ impl Reads {
                 .then(|| ReadCache::new(cache_bytes, handles.profile.window() / 4, registry)),
             stale_from: options.stale_after().map(|after| Instant::now() + after),
             is_read_only: options.read_only,
+            knows_uploads: options.read_only.into(),
             searches: Arc::new(Semaphore::new(SEARCHES_AT_ONCE)),
         }
     }

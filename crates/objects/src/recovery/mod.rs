@@ -156,6 +156,12 @@ impl Recovery {
             self.lower_horizons(&gaps, &survey.sectors).await?;
         }
         self.catalogue.forget_runs(retired).await?;
+        self.restore_uploads().await
+    }
+
+    /// For a catalogue that has every acknowledged entry. An unfinished upload has none, so a
+    /// catalogue may lack it although its witness finds nothing missing.
+    pub(crate) async fn restore_uploads(&self) -> Result<(), CatchUpError> {
         self.upload_notes.restore(&self.catalogue).await
     }
 
