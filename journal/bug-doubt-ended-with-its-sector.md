@@ -14,4 +14,4 @@ Doubting every file whenever the usage file is missing was rejected, since most 
 
 **The cost.** Each sector that is given up costs one more small file, at the gateway's expense. A rebuild reads the copy twice.
 
-**The limits.** The doubt is still lost if the catalogue and the usage file are both lost before the new copy is saved, and the sector ends before the next rebuild. If a rebuild finds the copy's entry and then cannot read its bytes, it logs an error and serves without the doubt until it can.
+**What remains.** The doubt is still lost if the catalogue and the usage file are both lost before the new copy is saved, and the sector ends before the next rebuild. `so_does_one_of_which_no_copy_could_be_saved` is expected to fail. If a rebuild finds the copy's entry and then cannot read its bytes, it logs an error and serves without the doubt until it can.

@@ -163,3 +163,18 @@ async fn a_doubt_outlasts_both_the_lost_sector_and_the_usage_file() {
     })
     .await;
 }
+
+/// See `journal/bug-doubt-ended-with-its-sector.md`.
+#[tokio::test]
+#[should_panic(expected = "a hidden file is not in doubt")]
+async fn so_does_one_of_which_no_copy_could_be_saved() {
+    let (standin, folder) = start(3).await;
+    let tenants = folder.path().join("kept");
+    copy_files(folder.path(), &tenants);
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    standin.change(|world| world.free_pads = 0);
+    run_with(&standin, without(sector, &folder.path().join("second")), async |_| ()).await;
+    standin.change(|world| _ = world.forgotten.insert(sector));
+    copy_files(&tenants, folder.path());
+    run(&standin, &folder.path().join("third"), assert_is_doubted).await;
+}
