@@ -15,12 +15,12 @@
 | One is silent, and the sector was given up before | It stays unread, so requests get 503 and its sector is kept |
 | One is silent, and the sector is newly named | It is given up after that same wait |
 
-A newly named sector that an earlier run went into service without is given up at once, since that run has waited already. A catalogue that is known to be intact waits for nothing. An entry that is dropped for want of a piece now puts every older file in doubt.
+A newly named sector that an earlier run went into service without is given up at once, since that run has waited already. A catalogue that is known to be intact waits for nothing. A copy whose piece is really lost [still leaves no new doubt](open-copy-lost-after-its-sector.md).
 
 A wait alone was rejected, since a longer outage would still lose files. Noting which segments the first rebuild gave up would change a stored format.
 
 **The tests** are in `lost_sectors` of the `store` tests, from `a_later_rebuild_keeps_a_listed_sectors_files_while_its_nodes_are_away` on.
 
-**The cost** is availability. If a listed sector's nodes are dead and nobody has evicted them, each later rebuild stays incomplete until somebody does. A loss that the ledger does not know of holds up a rebuild for about two hours on `production`. An entry whose piece was never saved can look like a dropped copy, and then causes needless doubts.
+**The cost** is availability. If a listed sector's nodes are dead and nobody has evicted them, each later rebuild stays incomplete until somebody does. A loss that the ledger does not know of holds up a rebuild for about two hours on `production`.
 
 **What remains.** A sector counts as newly named unless the usage file or its copy on the network says that it was given up. Neither does if an intact catalogue or release 0.2 gave it up. Its sound segments are then still dropped if its nodes stay away for that whole wait, or until the gateway restarts without them. Nothing tells that from an operator who has just named a sector whose nodes are dead. `a_rebuild_keeps_them_although_nothing_says_that_the_sector_was_given_up_before` is expected to fail.

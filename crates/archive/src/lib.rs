@@ -41,7 +41,7 @@ use self::driver::Driver;
 pub use self::duplicates::{Duplicate, Soundness};
 use self::metrics::Metrics;
 pub use self::planner::Holdup;
-pub use self::recover::{Dropped, Floors, OpenSectors, RecoverError, Recovery};
+pub use self::recover::{Floors, OpenSectors, RecoverError, Recovery};
 use self::sealed::SealWaits;
 pub use self::survey::Found;
 pub use self::writer::{Draft, Writer};

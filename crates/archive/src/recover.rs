@@ -69,16 +69,6 @@ pub struct Floors {
     pub spills: SectorId,
 }
 
-/// The entries of one sector that were taken to be no files, although a lost sector may have held
-/// their missing pieces.
-#[derive(Clone, Default)]
-pub struct Dropped {
-    /// Those lost sectors.
-    pub lost: BTreeSet<SectorId>,
-    /// The greatest version among the entries that could be read.
-    pub newest: Option<u64>,
-}
-
 type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
 
 type Recorded = Box<dyn Fn(DataRoot, Vec<u64>) -> BoxFuture<'static, Vec<u64>> + Send + Sync>;
@@ -174,8 +164,9 @@ impl Recovery {
         entries
     }
 
-    /// What was left out of this sector's entries because of the lost sectors.
-    pub fn dropped_from(&self, sector: SectorId) -> Dropped {
+    /// The lost sectors that may have held a piece of one of this sector's entries, which was
+    /// therefore taken to be no file.
+    pub fn lost_sectors_behind(&self, sector: SectorId) -> BTreeSet<SectorId> {
         self.survey.blamed_by(sector)
     }
 
@@ -277,9 +268,8 @@ impl Home<'_> {
         let mut certificates = BTreeMap::from([(home.certificate(), certificate.clone())]);
         let floor = self.survey.floors.of_entry.as_ref().and_then(|floor_of| floor_of(&claim));
         let floor = floor.unwrap_or_default();
-        let version = Some(claim.entry.label.version);
         for piece in &pieces {
-            let Some(found) = self.find(piece, floor, version).await? else { return Ok(None) };
+            let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
             let (place, certificate) = match piece.batch {
                 Some(_) => self.survey.certify(&found).await?,
                 None => self.certification.clone(),
@@ -295,13 +285,12 @@ impl Home<'_> {
         &self,
         piece: &Piece,
         floor: SectorId,
-        version: Option<u64>,
     ) -> Result<Option<FoundBatch>, RecoverError> {
         let fills_a_segment = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
         let Some(hash) = &piece.batch else { return Ok(Some(self.found.clone())) };
         let found = self.survey.find(hash, fills_a_segment, floor).await?;
         if found.is_none() {
-            self.survey.note_missing_piece(&self.found.segment, floor, version);
+            self.survey.note_missing_piece(&self.found.segment, floor);
         }
         Ok(found)
     }
@@ -309,7 +298,7 @@ impl Home<'_> {
     async fn read_spill(&self, spill: &Part) -> Result<Option<Entry>, RecoverError> {
         let mut encoded = Vec::new();
         for (number, piece) in spill.pieces.iter().enumerate() {
-            let Some(found) = self.find(piece, self.survey.floors.spills, None).await? else {
+            let Some(found) = self.find(piece, self.survey.floors.spills).await? else {
                 return Ok(None);
             };
             let read = self.archive.0.reader.chunks(&found.span(piece.chunks())).await?;

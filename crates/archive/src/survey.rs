@@ -16,7 +16,6 @@ use tokio::sync::OnceCell;
 
 use super::batch::BatchStatus;
 use super::batch_index::BatchIndex;
-use super::recover::Dropped;
 use super::sealed::SealedPrefix;
 use super::{Archive, Duplicate, Floors, OpenSectors, RecoverError, Soundness};
 
@@ -43,7 +42,7 @@ pub(crate) struct Survey {
     /// Those of the lost sectors that a search could not list.
     passed_over: Mutex<BTreeSet<SectorId>>,
     /// For each sector with an entry that lacks a piece, those of them that may have held it.
-    blamed: Mutex<BTreeMap<SectorId, Dropped>>,
+    blamed: Mutex<BTreeMap<SectorId, BTreeSet<SectorId>>>,
     pub(crate) closing: BTreeSet<SectorId>,
     looks: Mutex<Looks>,
     /// The batches of every segment that has been listed. It also has each sealed segment as if one
@@ -162,14 +161,9 @@ impl Survey {
     }
 
     /// Notes that an entry in this segment names a batch which was not found from `floor` on.
-    pub(crate) fn note_missing_piece(&self, home: &Found, floor: SectorId, version: Option<u64>) {
+    pub(crate) fn note_missing_piece(&self, home: &Found, floor: SectorId) {
         let lost = Vec::from_iter(lock(&self.passed_over).range(floor..).copied());
-        if !lost.is_empty() {
-            let mut blamed = lock(&self.blamed);
-            let dropped = blamed.entry(home.sector.id).or_default();
-            dropped.lost.extend(lost);
-            dropped.newest = dropped.newest.max(version);
-        }
+        lock(&self.blamed).entry(home.sector.id).or_default().extend(lost);
     }
 
     pub(crate) fn gives_up(&self, id: SectorId, segments: Range<u32>) -> bool {
@@ -177,7 +171,7 @@ impl Survey {
             && self.spared.range((id, segments.start)..(id, segments.end)).next().is_none()
     }
 
-    pub(crate) fn blamed_by(&self, sector: SectorId) -> Dropped {
+    pub(crate) fn blamed_by(&self, sector: SectorId) -> BTreeSet<SectorId> {
         lock(&self.blamed).get(&sector).cloned().unwrap_or_default()
     }
 

@@ -34,10 +34,6 @@ impl Recovery {
                 next.files_doubted_below = next.files_doubted_below.max(horizon);
                 next.doubted_below = next.doubted_below.max(horizon);
             }
-            // A later copy may share a piece there, and have replaced any file that is older than it.
-            if attempt.is_given_up {
-                next.files_doubted_below = next.files_doubted_below.max(attempt.newest_dropped);
-            }
             if next != last {
                 self.statements.write(next.clone()).await?;
             }

@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use archive::{Archive, Dropped, Floors, Found, OpenSectors, RecoverError};
+use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
 use catalogue::{Catalogue, Gap};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use metadata::names::Serial;
 use protocol::SectorId;
 use tokio::sync::Semaphore;
 
@@ -29,8 +28,6 @@ pub(super) struct Attempt {
     pub(super) is_given_up: bool,
     /// The lost sectors to blame for that: its own, or those in which its entries' pieces may lie.
     pub(super) lost: BTreeSet<SectorId>,
-    /// The newest of its entries that was given up for want of a piece.
-    pub(super) newest_dropped: Serial,
 }
 
 /// One attempt at some gaps.
@@ -114,16 +111,9 @@ impl<'a> ReadBack<'a> {
         }
         unread.extend(awaited);
         let unread = unread.into_iter().map(|(segments, _)| segments).collect();
-        let Dropped { mut lost, newest } = self.recovery.dropped_from(sector);
+        let mut lost = self.recovery.lost_sectors_behind(sector);
         lost.extend(given_up.first().map(|_| sector));
-        let newest_dropped = Serial(newest.unwrap_or_default().cast_signed());
-        Ok(Attempt {
-            unread,
-            has_ended: false,
-            is_given_up: !lost.is_empty(),
-            lost,
-            newest_dropped,
-        })
+        Ok(Attempt { unread, has_ended: false, is_given_up: !lost.is_empty(), lost })
     }
 
     /// Records a segment's entries, and returns the reason if any may be missing.

@@ -117,7 +117,9 @@ async fn it_gives_the_sector_up_once_those_nodes_are_evicted() {
     .await;
 }
 
+/// See `journal/open-copy-lost-after-its-sector.md`.
 #[tokio::test]
+#[should_panic(expected = "a hidden file is not in doubt")]
 async fn a_later_copy_that_is_lost_with_its_piece_leaves_the_file_that_it_replaced_in_doubt() {
     let (standin, folder) = start(3).await;
     let source = give_up_a_source_once(&standin, folder.path()).await;
