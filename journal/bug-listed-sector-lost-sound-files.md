@@ -11,13 +11,13 @@
 | the segment's holders | if it cannot be read |
 |---|---|
 | Each has lost it, or is silent and has been evicted or has left | It is given up at once |
-| They all answer the verifiers | It is given up once that has lasted as long as a repair waits |
+| They all answer both the verifiers and the gateway | It is given up once that has lasted as long as a repair waits |
 | One is silent, and the sector was given up before | It stays unread, so requests get 503 and its sector is kept |
 | One is silent, and the sector is newly named | It is given up after that same wait |
 
 A newly named sector that an earlier run went into service without is given up at once, since that run has waited already. A catalogue that is known to be intact waits for nothing. A copy whose piece is really lost [still leaves no new doubt](open-copy-lost-after-its-sector.md).
 
-A wait alone was rejected, since a longer outage would still lose files. Noting which segments the first rebuild gave up would change a stored format.
+The first version took the ledger's word that a node answers. A second model saw that a gateway which was cut off from the nodes would then still drop the files. A wait alone was rejected, since a longer outage would still lose files. Noting which segments the first rebuild gave up would change a stored format.
 
 **The tests** are in `lost_sectors` of the `store` tests, from `a_later_rebuild_keeps_a_listed_sectors_files_while_its_nodes_are_away` on.
 

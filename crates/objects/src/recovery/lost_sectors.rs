@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use catalogue::Gap;
 use daemon::lock;
+use protocol::calls::node::ListRoots;
 use protocol::calls::question::Locate;
 use protocol::calls::report::StatusOf;
-use protocol::{SectorId, SectorInfo};
+use protocol::{SeatInfo, SectorId, SectorInfo};
 use tokio::time::Instant;
 
 use super::Recovery;
@@ -18,7 +19,9 @@ use crate::context::ASK_TIMEOUT;
 use crate::copies::has_departed;
 use crate::failure::CatchUpError;
 
-/// What the ledger says of those who should have a segment, from least hopeful to most.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What is known of those who should have a segment, from least hopeful to most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Holders {
     /// Each has lost it, or has left.
@@ -95,7 +98,7 @@ impl Recovery {
         for holder in sector.holders() {
             let state = match self.network.ask(&StatusOf(holder.node.key), ASK_TIMEOUT).await? {
                 Some(status) if has_departed(&status) => Holders::Gone,
-                Some(status) if status.present => Holders::Answering,
+                Some(status) if status.present && self.reaches(holder).await => Holders::Answering,
                 _ => Holders::Away,
             };
             for (index, holders) in (0..).zip(&mut segments) {
@@ -105,6 +108,12 @@ impl Recovery {
             }
         }
         Ok(segments)
+    }
+
+    /// A node that answers the verifiers may be cut off from us. Even a refusal shows that it is not.
+    async fn reaches(&self, holder: &SeatInfo) -> bool {
+        let call = ListRoots { replica: holder.replica, segments: 0 };
+        self.network.client().call(&holder.node, &call, PROBE_TIMEOUT).await.is_ok()
     }
 }
 
