@@ -17,10 +17,12 @@
 
 A newly named sector that an earlier run went into service without is given up at once, since that run has waited already. A catalogue that is known to be intact waits for nothing. A copy whose piece is really lost [still leaves no new doubt](open-copy-lost-after-its-sector.md).
 
-The first version took the ledger's word that a node answers. A second model saw that a gateway which was cut off from the nodes would then still drop the files. A wait alone was rejected, since a longer outage would still lose files. Noting which segments the first rebuild gave up would change a stored format.
+The first version took the ledger's word that a node answers. A second model thought, by reading, that a gateway which was cut off from the nodes would then still drop the files. Its script did not show that, since such a gateway reads through the verifiers. The gateway now asks each node itself as a precaution, which has no test of its own.
+
+A wait alone was rejected, since a longer outage would still lose files. Noting which segments the first rebuild gave up would change a stored format.
 
 **The tests** are in `lost_sectors` of the `store` tests, from `a_later_rebuild_keeps_a_listed_sectors_files_while_its_nodes_are_away` on.
 
-**The cost** is availability. If a listed sector's nodes are dead and nobody has evicted them, each later rebuild stays incomplete until somebody does. A loss that the ledger does not know of holds up a rebuild for about two hours on `production`.
+**The cost** is availability. If a listed sector's nodes are dead and nobody has evicted them, each later rebuild stays incomplete until somebody does. Listings and even files that were saved since the loss then give 503, where they used to be served. In that model's run, the eviction ended this within 4 s. A loss that the ledger does not know of holds up a rebuild for about two hours on `production`.
 
 **What remains.** A sector counts as newly named unless the usage file or its copy on the network says that it was given up. Neither does if an intact catalogue or release 0.2 gave it up. Its sound segments are then still dropped if its nodes stay away for that whole wait, or until the gateway restarts without them. Nothing tells that from an operator who has just named a sector whose nodes are dead. `a_rebuild_keeps_them_although_nothing_says_that_the_sector_was_given_up_before` is expected to fail.
