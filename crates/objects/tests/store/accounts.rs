@@ -315,7 +315,8 @@ async fn a_hold_fails_if_its_file_ends_while_its_entry_waits() {
             store.leadership.confirm_lease().await.unwrap();
             standin.change(|world| world.withholds_receipts = false);
         });
-        assert!(matches!(outcome, Err(Failure::NoSuchKey)), "{outcome:?}");
+        let status = s3s::S3Error::from(outcome.unwrap_err()).status_code();
+        assert_eq!(status, Some(hyper::StatusCode::INTERNAL_SERVER_ERROR), "its entry is saved");
     })
     .await;
 }
