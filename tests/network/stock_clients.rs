@@ -1,12 +1,16 @@
 //! The clients that labs already have, as installed, over HTTP and HTTPS. Their scripts are in
 //! `tests/clients`.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use gateway::{Scope, Tenants};
+use futures::StreamExt;
+use gateway::{Access, Scope, Tenants};
 use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::damage::three_nodes;
@@ -20,6 +24,8 @@ const FOLDER: [(&str, usize); 4] =
 /// Each client has its own way to be told of a root.
 const ROOT_VARIABLES: [&str; 3] = ["AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"];
 const UNREAD: &str = "cannot be read yet";
+/// Three quarters of this are more than the AWS CLI reads at a time.
+const FILE_BYTES: usize = 400_000;
 /// s5cmd uses up two retries within 3 s.
 const S5CMD_RETRIES: Duration = Duration::from_secs(8);
 
@@ -268,6 +274,102 @@ async fn mc_mirror_fails_while_the_gateway_is_down() {
     let mirrored =
         mc(&with_the_gateway_down().await, ["mirror", "folder", "gateway/lab/run"]).await;
     assert!(!mirrored.succeeded, "mc reports success");
+}
+
+/// Mirrors a folder of one file with a new key that has only this access.
+async fn mirror_with(rig: &Rig, access: Access, target: &str) -> Ran {
+    fs::create_dir_all(rig.path("folder")).unwrap();
+    fs::write(rig.path("folder/file"), "bytes").unwrap();
+    let scope = Scope { access, ..Scope::default() };
+    let key = Tenants::edit(&config(rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let signer = format!("//{}:{}@", key.id, key.secret.expose());
+    let mut mc = rig.command("mc");
+    mc.env("MC_HOST_gateway", rig.s3_endpoint(0).replace("//", &signer));
+    mc.env("MC_CONFIG_DIR", rig.path("mc")).env("MC_UPDATE", "off");
+    Ran::of(mc.args(["mirror", "folder", target])).await
+}
+
+#[tokio::test]
+async fn mc_mirror_fails_if_its_uploads_are_denied() {
+    let rig = three_nodes().start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    for (access, target) in
+        [(Access::ReadOnly, "gateway/lab/run"), (Access::WriteOnly, "gateway/missing/run")]
+    {
+        let mirrored = mirror_with(&rig, access, target).await;
+        assert!(!mirrored.succeeded && mirrored.stderr.contains("Failed to copy"), "{mirrored:?}");
+    }
+    mirror_with(&rig, Access::WriteOnly, "gateway/lab/run").await.ok();
+    assert_eq!(rig.read("run/file").await.unwrap(), "bytes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "mc reports success")]
+async fn mc_mirror_fails_if_a_write_only_key_meets_another_file_of_the_same_name() {
+    let rig = three_nodes().start().await;
+    rig.save("run/file", &random_bytes(1)).await;
+    let mirrored = mirror_with(&rig, Access::WriteOnly, "gateway/lab/run").await;
+    assert!(!mirrored.succeeded, "mc reports success");
+}
+
+/// Runs a client over a link that breaks once, when it has carried most of a file of `FILE_BYTES`.
+/// See `journal/open-clients-resume-wrongly.md`.
+async fn over_a_break(
+    rig: &Rig,
+    client: impl AsyncFnOnce(String) -> Ran,
+    before_the_break: impl AsyncFn(),
+) -> Ran {
+    let (listener, has_broken) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Cell::new(false));
+    let carry = async |mut lab: TcpStream| {
+        let mut gateway = TcpStream::connect(&rig.s3_endpoint(0)["http://".len()..]).await.unwrap();
+        let ((mut from_lab, mut to_lab), (from_gateway, mut to_gateway)) =
+            (lab.split(), gateway.split());
+        let most_bytes = if has_broken.get() { u64::MAX } else { FILE_BYTES as u64 / 4 * 3 };
+        let mut down = from_gateway.take(most_bytes);
+        tokio::select! {
+            _ = copy(&mut from_lab, &mut to_gateway) => {}
+            _ = copy(&mut down, &mut to_lab) => {}
+        }
+        if down.limit() == 0 && !has_broken.replace(true) {
+            before_the_break().await;
+        }
+    };
+    let connections = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap());
+    let serve = connections.for_each_concurrent(None, async |(lab, _)| carry(lab).await);
+    tokio::select! {
+        ran = client(listener.local_addr().unwrap().to_string()) => ran,
+        () = serve => unreachable!(),
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the pipe got bytes twice")]
+async fn the_aws_cli_pipes_a_file_once_although_its_download_breaks() {
+    let rig = three_nodes().start().await;
+    rig.save("file", &vec![b'a'; FILE_BYTES].into()).await;
+    let aws = async |host| {
+        rig.aws(["--endpoint-url", &format!("http://{host}"), "s3", "cp", "s3://lab/file", "-"])
+            .await
+    };
+    let piped = over_a_break(&rig, aws, async || ()).await;
+    assert!(!piped.succeeded || piped.stdout.len() <= FILE_BYTES, "the pipe got bytes twice");
+}
+
+#[tokio::test]
+#[should_panic(expected = "s3cmd has joined two versions")]
+async fn s3cmd_gets_one_version_although_its_download_breaks_after_an_overwrite() {
+    let rig = three_nodes().start().await;
+    let save = async |byte: u8| _ = rig.save("file", &vec![byte; FILE_BYTES].into()).await;
+    save(b'a').await;
+    let s3cmd = async |host: String| {
+        let mut s3cmd = rig.command("s3cmd");
+        s3cmd.args(["--config=/dev/null", "--no-ssl", "--host", &host, "--host-bucket", &host]);
+        Ran::of(s3cmd.args(["get", "s3://lab/file", "out"])).await
+    };
+    let ran = over_a_break(&rig, s3cmd, async || save(b'b').await).await;
+    let got = fs::read(rig.path("out")).unwrap_or_default();
+    assert!(!ran.succeeded || got.first() == got.last(), "s3cmd has joined two versions");
 }
 
 /// With no nodes the completion is refused, and so is the abort that follows.

@@ -396,4 +396,9 @@ mod tests {
         }
         assert!(may_have_written(&Ok(with_status(StatusCode::NO_CONTENT, ""))));
     }
+
+    #[test]
+    fn an_unfinished_renewal_is_no_refusal() {
+        assert!(may_have_written(&Err(Failure::NotYetRenewed.into())));
+    }
 }

@@ -120,3 +120,39 @@ impl fmt::Display for Price {
         write!(f, "{amount} {} for {credits}", self.currency)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{TenantError, Tenants};
+
+    /// Sets a price in a new file, which must then be readable. Gives the amounts in it.
+    fn save(amount: Amount) -> (Result<(), TenantError>, Vec<Amount>) {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("tenants.toml");
+        let price = Price { amount, currency: "EUR".parse().unwrap(), per: NonZeroU64::MIN };
+        let outcome = Tenants::edit(&path, |tenants| {
+            tenants.set_price("2030-01".parse().unwrap(), price);
+            Ok(())
+        });
+        (outcome, Tenants::read(&path).unwrap().prices.values().map(|it| it.amount).collect())
+    }
+
+    #[test]
+    fn every_amount_that_is_accepted_is_read_back() {
+        for whole in 1..=MAX_DIGITS {
+            for fraction in ["", ".0", ".5", ".50", ".500", ".125"] {
+                let text = format!("1{}{fraction}", "0".repeat(whole - 1));
+                if let Ok(amount) = text.parse() {
+                    assert_eq!(save(amount).1, [amount], "{text}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_change_that_could_not_be_read_back_is_not_saved() {
+        let (outcome, saved) = save(Amount { units: u64::MAX, decimals: LEAST_DECIMALS });
+        assert!(outcome.is_err() && saved.is_empty());
+    }
+}

@@ -320,3 +320,30 @@ async fn a_hold_fails_if_its_file_ends_while_its_entry_waits() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn neither_a_hold_nor_its_retry_succeeds_until_its_file_is_renewed() {
+    let (standin, folder) = start(3).await;
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let owner = Authority::default();
+        store.retention.switch_renewal(fixtures::bucket(), false, &owner).await.unwrap();
+        save(store, "file", 5, Lock::default()).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        let ends = || standin.world.borrow().sectors[&sector].ends;
+        let last = ends();
+        standin.change(|world| {
+            world.unrenewable.insert(sector);
+            world.window = Window(last.0 - 5);
+        });
+        for attempt in ["the hold", "its retry"] {
+            let failure = set_lock(store, "file", held()).await.expect_err(attempt);
+            let status = s3s::S3Error::from(failure).status_code();
+            assert_eq!(status, Some(hyper::StatusCode::INTERNAL_SERVER_ERROR), "{attempt}");
+        }
+        standin.change(|world| world.unrenewable.clear());
+        set_lock(store, "file", held()).await.unwrap();
+        assert!(ends() > last.after(standin.genesis.profile.term_windows / 16));
+    })
+    .await;
+}

@@ -152,6 +152,40 @@ async fn switching_renewal_on_keeps_a_file_that_is_in_its_last_window() {
 }
 
 #[tokio::test]
+async fn switching_renewal_on_fails_if_a_file_ends_while_its_entry_waits() {
+    let (standin, folder) = start(3).await;
+    let owner = Authority::default();
+    run(&standin, &folder.path().join("gateway"), async |store| {
+        let switch =
+            async |is_on| store.retention.switch_renewal(fixtures::bucket(), is_on, &owner).await;
+        write(store, "", Kind::Bucket, None).await;
+        switch(false).await.unwrap();
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        let sector = claim_of(store, "file").await.record.place.sector;
+        let last = standin.world.borrow().sectors[&sector].ends;
+        let before = standin.world.borrow().batches().count();
+        standin.change(|world| {
+            world.sectors.values_mut().for_each(|it| it.open = false);
+            (world.window, world.withholds_receipts) = (last, true);
+        });
+        store.leadership.confirm_lease().await.unwrap();
+        let (outcome, ()) = tokio::join!(switch(true), async {
+            standin.until(|world| world.batches().count() > before).await;
+            standin.change(|world| {
+                world.window = last.after(1);
+                world.forgotten.insert(sector);
+            });
+            store.leadership.confirm_lease().await.unwrap();
+            standin.change(|world| world.withholds_receipts = false);
+        });
+        let status = s3s::S3Error::from(outcome.expect_err("the lab is not told")).status_code();
+        assert_eq!(status, Some(hyper::StatusCode::INTERNAL_SERVER_ERROR));
+        switch(true).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_lab_with_credit_is_told_while_the_gateway_fails_to_renew_its_files() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
