@@ -37,6 +37,12 @@ pub enum Failure {
     /// Unlike the others, this comes after a write that was saved.
     #[error("renewal is on, but files that are near their end may not be renewed yet; try again")]
     NotYetRenewed,
+    /// So does this.
+    #[error(
+        "the lock is saved, but the gateway could not renew this version, which may end soon or \
+         have ended; try again. If that fails, fetch the file and tell whoever runs the gateway"
+    )]
+    LockedButNotKept,
     #[error("the gateway has too much in hand; try again")]
     Busy,
     #[error(

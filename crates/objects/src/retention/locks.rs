@@ -65,16 +65,31 @@ impl Retention {
         // A retention that came before a late default would otherwise take its place.
         let owed = Box::pin(self.owed_default(file, &version.claim)).await?;
         let owed = owed.filter(|_| change(old.lock).is_ok_and(|it| it.retention.is_some()));
+        let now = self.leadership.window();
+        let paid = old.paid.max(self.schedule.forgiven_until(now));
+        let keep_until = async |until: Window| {
+            if version.ends >= until {
+                return Ok(());
+            }
+            let kept = self.keep_files(vec![(Due { version: file, price, paid }, until)]).await?;
+            if kept.files.is_empty() { kept.outcome().and(Err(Failure::Contended)) } else { Ok(()) }
+        };
+        let keep_for_saved = async |lock: Lock| {
+            keep_until(self.must_last_until(&lock)).await.map_err(|error| {
+                tracing::warn!(%file, %error, "cannot renew a version that was just locked");
+                Failure::LockedButNotKept
+            })
+        };
         let mut lock = match change(owed.map_or(old.lock, |add_default| add_default(old.lock))) {
             Ok(lock) if lock != old.lock || self.catalogue.doubts_lock(replaces, &lock) => lock,
-            unchanged => return Ok(unchanged.map(drop)),
+            // This may be the retry of a request that saved its lock and got no further.
+            Ok(unchanged) => return keep_for_saved(unchanged).await.map(Ok),
+            Err(refusal) => return Ok(Err(refusal)),
         };
         if lock.retention != old.lock.retention {
             lock = self.accounts.dated(Lock { is_default: false, ..lock })?;
         }
 
-        let now = self.leadership.window();
-        let paid = old.paid.max(self.schedule.forgiven_until(now));
         let [before, after] = [(old.lock, old.paid), (lock, paid)].map(|(lock, paid)| {
             self.schedule.lock_price(&lock, Rent { paid, renewal_price: price })
         });
@@ -96,41 +111,34 @@ impl Retention {
         let from_reserve = Credits(reserved.0.saturating_sub(left.0));
         let change = LockChange { file, replaces, set_aside, from_reserve, releases };
 
-        // The version must not end before its date, until the job that renews it next runs.
-        let until =
-            if lock.legal_hold { soon.after(1) } else { soon.after(1).min(lock.last_window) };
-        let keep_until = async |until: Window| {
-            if releases || version.ends >= until {
-                return Ok(());
-            }
-            let kept = self.keep_files(vec![(Due { version: file, price, paid }, until)]).await?;
-            if kept.files.is_empty() { kept.outcome().and(Err(Failure::Contended)) } else { Ok(()) }
-        };
         // The change may yet be refused, and then nobody pays for the time that is added before it.
         let kind = Kind::Lock(LockRecord { lock, paid, ..old });
+        let until = self.must_last_until(&lock);
         if !releases && version.ends < until {
             let entry_price = self.accounts.charge(name, &kind, None);
             self.accounts.check_credit(&name.bucket.tenant, entry_price, change).await?;
+            keep_until(until.min(now.after(MARGIN_WINDOWS))).await?;
         }
-        keep_until(until.min(now.after(MARGIN_WINDOWS))).await?;
 
         let write = Write::bare(name.clone(), kind);
         let write = Write { condition: Some(Condition::Lock(change)), ..write };
         match self.writes.write(write, authority).await?.outcome().await {
             Some(outcome) => {
                 outcome?;
-                if let Err(error) = keep_until(until).await {
-                    // The entry may have waited for longer than the margin.
-                    if let Ok(None) = self.reads.version(name, Some(file)).await {
-                        return Err(Failure::NoSuchKey);
-                    }
-                    tracing::warn!(%file, %error, "cannot renew a version that was just locked yet");
+                if !releases {
+                    keep_for_saved(lock).await?;
                 }
                 Ok(Ok(()))
             }
             // The gateway is stopping, and nothing may be said.
             None => std::future::pending().await,
         }
+    }
+
+    /// A locked version must not end before its date, until the job that renews it next runs.
+    fn must_last_until(&self, lock: &Lock) -> Window {
+        let until = self.schedule.overdue_by(self.leadership.window()).after(1);
+        if lock.legal_hold { until } else { until.min(lock.last_window) }
     }
 
     /// Renews and charges for every locked version that is due.
