@@ -38,6 +38,9 @@ pub enum Failure {
     #[error("renewal is on, but files that are near their end may not be renewed yet; try again")]
     NotYetRenewed,
     /// So does this.
+    #[error("renewal is on, but some files ended before they could be renewed; list the bucket")]
+    RenewedTooLate,
+    /// And this.
     #[error(
         "the lock is saved, but the gateway could not renew this version, which may end soon or \
          have ended; try again. If that fails, fetch the file and tell whoever runs the gateway"

@@ -26,7 +26,7 @@ impl From<Failure> for S3Error {
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Failure::BeingCompleted => S3ErrorCode::OperationAborted,
             Failure::Damaged => S3ErrorCode::InvalidPart,
-            Failure::LockedButNotKept => S3ErrorCode::InternalError,
+            Failure::RenewedTooLate | Failure::LockedButNotKept => S3ErrorCode::InternalError,
             Failure::PartUnavailable => {
                 let code = S3ErrorCode::Custom("PartUnavailable".into());
                 let mut error = Self::with_message(code, failure.to_string());

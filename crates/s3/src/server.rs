@@ -365,10 +365,11 @@ impl Server {
     }
 }
 
-/// A 500 says that a write may be saved, so it must not give way to a 503, which says that it is not.
+/// A 500 or 504 says that a write may be saved, so it must not give way to a 503, which denies that.
 fn may_have_written(outcome: &S3Result<HttpResponse>) -> bool {
     let status = outcome.as_ref().map_or_else(|error| error.status_code(), |it| Some(it.status()));
-    status.is_none_or(|it| it.is_success() || it == StatusCode::INTERNAL_SERVER_ERROR)
+    let unsure = [StatusCode::INTERNAL_SERVER_ERROR, StatusCode::GATEWAY_TIMEOUT];
+    status.is_none_or(|it| it.is_success() || unsure.contains(&it))
 }
 
 fn with_status(status: StatusCode, text: &str) -> HttpResponse {

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalogue::{Intent, Reservation, Tried};
+use catalogue::{Intent, Reservation, Term, Tried};
 use daemon::lock;
 use futures::{StreamExt, stream};
 use metadata::names::{Bucket, Name, Serial};
@@ -26,6 +26,7 @@ use tokio::time::timeout;
 
 use super::Retention;
 use super::sectors::Goal;
+use crate::expiry::Ends;
 use crate::failure::Failure;
 
 pub(super) const BUCKETS_AT_ONCE: usize = 16;
@@ -67,18 +68,55 @@ impl Retention {
         is_on: bool,
         authority: &Authority,
     ) -> Result<(), Failure> {
+        let began = self.leadership.window();
+        let overdue = if is_on { self.overdue_files(&bucket, began).await? } else { Vec::new() };
         self.writes.change_settings(&bucket, authority, |it| it.renewal_off = !is_on).await?;
-        if is_on {
-            let (retention, now) = (self.clone(), self.leadership.window());
-            let renewing =
-                tokio::spawn(async move { retention.renew_if_overdue(bucket, now).await });
-            let outcome = timeout(REQUEST_TIMEOUT, renewing).await;
-            if !matches!(outcome, Ok(Ok(Ok(())))) {
+        if !is_on {
+            return Ok(());
+        }
+        let (retention, now) = (self.clone(), self.leadership.window());
+        let renewing = tokio::spawn(async move {
+            retention.renew_if_overdue(bucket, now).await?;
+            retention.has_any_ended(overdue, began).await
+        });
+        match timeout(REQUEST_TIMEOUT, renewing).await {
+            Ok(Ok(Ok(false))) => Ok(()),
+            Ok(Ok(Ok(true))) => Err(Failure::RenewedTooLate),
+            outcome => {
                 tracing::warn!(?outcome, "cannot renew a bucket whose renewal was switched on yet");
-                return Err(Failure::NotYetRenewed);
+                Err(Failure::NotYetRenewed)
             }
         }
-        Ok(())
+    }
+
+    /// A bucket's overdue files, each with the window until which it is sure to last.
+    async fn overdue_files(&self, bucket: &Bucket, now: Window) -> Result<Vec<Term>, Failure> {
+        let (overdue_by, mut files) = (self.schedule.overdue_by(now), Vec::new());
+        for has_lapsed in [false, true] {
+            let mut after = None;
+            loop {
+                let page = self.catalogue.due_after(bucket.clone(), has_lapsed, overdue_by, after);
+                let page = page.await?;
+                let Some(&(last, _)) = page.last() else { break };
+                files.extend(page.iter().map(|&(it, ends)| Term { version: it.version, ends }));
+                after = Some(last);
+            }
+        }
+        Ok(files)
+    }
+
+    /// Whether any of these files, which were listed in the window `since`, has ended.
+    async fn has_any_ended(&self, files: Vec<Term>, since: Window) -> Result<bool, Failure> {
+        if files.is_empty() {
+            return Ok(false);
+        }
+        let (now, known) = (self.network.time().await?.window, Ends::default());
+        for Term { version, ends } in files {
+            if ends.max(since) < now && self.expiry.sector_ends(version, &known).await?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Renews the overdue files of tenants that have just been given credit, since the next pass of
