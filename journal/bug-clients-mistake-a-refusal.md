@@ -45,3 +45,17 @@ No error is safe, but s5cmd waits for an answer without end. So a listing by its
 **The test** is `mc_mirror_fails_if_the_gateway_refuses_or_its_key_has_ended`.
 
 **The cost.** `mc --json` and `mc --debug` can show a false code. `mc mirror --watch` goes on: an independent tester, a model, saw it outlast a refusal of 20 s and save every file.
+
+## Uploads that are denied
+
+**Found by** an independent tester, a model. With a read-only key, `mc mirror` showed every file as sent and exited 0. With `--watch` it went on doing so after its key had expired.
+
+**The cause.** mc skips a file in silence if its upload gets `AccessDenied` or `NoSuchBucket`, and we had changed the code only for listings.
+
+**The fix.** Its uploads and copies get `SignatureDoesNotMatch` in place of those two, with the true status and message.
+
+**The test** is `mc_mirror_fails_if_its_uploads_are_denied`.
+
+**The cost.** `mc --json` and `mc --debug` show a false code for these errors too.
+
+**What is left.** A write-only key still gets `AccessDenied` for a name that is taken, so an edited file is skipped in silence. Such a key cannot list, so mc sends every file at each run, and only the repeat of a small file's PUT succeeds. An error that mc notices would stop each later run at the first large file, before the new ones. `mc_mirror_fails_if_a_write_only_key_meets_another_file_of_the_same_name` is expected to fail.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
-use hyper::{HeaderMap, Request, Version};
+use hyper::{HeaderMap, Method, Request, Version};
+use objects::Failure;
 use protocol::UNREAD_SECTORS_HEADER;
 use rustix::fs::FileType;
 use s3s::HttpResponse;
@@ -20,6 +21,7 @@ const MODE: &str = "x-amz-meta-mode";
 const MC_PAUSE: Duration = Duration::from_secs(12);
 /// What an error says of a key that was revoked, or is past its date.
 const ENDED_KEY: [&str; 2] = ["<Code>InvalidAccessKeyId<", "<Message>this access key has expired"];
+const SKIPPED_BY_MC: [&str; 2] = ["<Code>AccessDenied<", "<Code>NoSuchBucket<"];
 
 /// A client that would take the failure of its request for a success.
 #[derive(Clone, Copy)]
@@ -27,6 +29,8 @@ pub(crate) enum Heedless {
     /// `mirror` exits with 0 after most errors, but not after `SignatureDoesNotMatch`. It shows only
     /// the message, and goes by the status in trying again. It uses up its tries within 4 s.
     Mc,
+    /// `mirror` skips a file in silence after `AccessDenied` or `NoSuchBucket`.
+    McUpload,
     /// A failed upload counts only if `errno` is set after its abort. A new connection sets that,
     /// and reading the length of a body or a chunk clears it.
     Htslib,
@@ -37,8 +41,15 @@ impl Heedless {
         // With no region set, mc asks for the bucket's before it lists.
         let is_listing =
             || ["list-type", "location"].iter().any(|it| parameter(request.uri(), it).is_some());
+        // It ends the path of a bucket or a folder with a slash, and needs the true code for those.
+        let is_upload = || {
+            [Method::PUT, Method::POST].contains(request.method())
+                && !request.uri().path().ends_with('/')
+        };
+        let is_mc = |agent: &str| agent.starts_with("MinIO ") && agent.contains(" mc");
         match agent(request.headers()) {
-            it if it.starts_with("MinIO ") && it.contains(" mc") && is_listing() => Some(Self::Mc),
+            it if is_mc(it) && is_listing() => Some(Self::Mc),
+            it if is_mc(it) && is_upload() => Some(Self::McUpload),
             it if it.starts_with("htslib/") && !request.method().is_safe() => Some(Self::Htslib),
             _ => None,
         }
@@ -57,19 +68,27 @@ impl Heedless {
             Self::Mc => {
                 let is_ours = response.status().is_server_error();
                 // It goes on after other denials, as it must with a key that may only write.
-                edit(response, |xml| {
-                    let has_ended = ENDED_KEY.iter().any(|words| xml.contains(words));
-                    let (start, rest) =
-                        xml.split_once("<Code>").filter(|_| is_ours || has_ended)?;
-                    let rest = rest.split_once("</Code>")?.1;
-                    Some(format!("{start}<Code>SignatureDoesNotMatch</Code>{rest}"))
-                });
+                alarm_mc(response, |xml| is_ours || ENDED_KEY.iter().any(|it| xml.contains(it)));
                 if is_ours {
                     tokio::time::sleep(MC_PAUSE).await;
                 }
             }
+            // A key that may only write sends every file again, and must get past the saved ones.
+            Self::McUpload => alarm_mc(response, |xml| {
+                SKIPPED_BY_MC.iter().any(|code| xml.contains(code))
+                    && !xml.contains(&Failure::WouldOverwrite.to_string())
+            }),
         }
     }
+}
+
+/// Gives an error the code that mc never overlooks, if its document calls for that.
+fn alarm_mc(response: &mut HttpResponse, is_called_for: impl FnOnce(&str) -> bool) {
+    edit(response, |xml| {
+        let (start, rest) = xml.split_once("<Code>").filter(|_| is_called_for(xml))?;
+        let rest = rest.split_once("</Code>")?.1;
+        Some(format!("{start}<Code>SignatureDoesNotMatch</Code>{rest}"))
+    });
 }
 
 /// Whether this may be a listing by s5cmd, which names only its SDK. Its `sync --delete` takes any
