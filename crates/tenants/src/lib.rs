@@ -99,6 +99,8 @@ pub struct Secret(String);
 pub enum TenantError {
     #[error("{}: {source}; correct it, or `tenants_file` in the configuration", path.display())]
     File { path: PathBuf, source: io::Error },
+    #[error("the file of tenants could not be read after this change, so it was left as it is")]
+    Unreadable,
     #[error("a tenant's name is 1 to {MAX_NAME_BYTES} lower-case letters, digits and hyphens")]
     BadName,
     #[error(
@@ -160,6 +162,7 @@ impl Tenants {
         let mut tenants = Self::read(path)?;
         let outcome = change(&mut tenants)?;
         let text = toml::to_string(&tenants).map_err(io::Error::other).map_err(file_error(path))?;
+        Self::parse(&text).map_err(|_| TenantError::Unreadable)?;
         daemon::write_atomically(path, text.as_bytes()).map_err(file_error(path))?;
         Ok(outcome)
     }

@@ -104,7 +104,12 @@ impl TryFrom<String> for Currency {
 
 impl From<Amount> for String {
     fn from(amount: Amount) -> Self {
-        amount.spell(amount.units.into())
+        let text = amount.spell(amount.units.into());
+        // The zeros that were added to a long amount would make it too long to be read.
+        match text.len() > MAX_DIGITS {
+            true => text.trim_end_matches('0').trim_end_matches('.').into(),
+            false => text,
+        }
     }
 }
 
