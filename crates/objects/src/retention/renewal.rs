@@ -110,7 +110,8 @@ impl Retention {
         if files.is_empty() {
             return Ok(false);
         }
-        let (now, known) = (self.network.time().await?.window, Ends::default());
+        self.leadership.confirm_lease().await?;
+        let (now, known) = (self.leadership.window(), Ends::default());
         for Term { version, ends } in files {
             if ends.max(since) < now && self.expiry.sector_ends(version, &known).await?.is_none() {
                 return Ok(true);
