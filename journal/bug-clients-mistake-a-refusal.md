@@ -58,4 +58,4 @@ No error is safe, but s5cmd waits for an answer without end. So a listing by its
 
 **The cost.** `mc --json` and `mc --debug` show a false code for these errors too.
 
-**What is left.** A write-only key still gets `AccessDenied` for a name that is taken, so an edited file is skipped in silence. Such a key cannot list, so mc sends every file at each run, and only the repeat of a small file's PUT succeeds. An error that mc notices would stop each later run at the first large file, before the new ones. `mc_mirror_fails_if_a_write_only_key_meets_another_file_of_the_same_name` is expected to fail.
+**What is left.** With a write-only key, `mc mirror` sends no upload at all once its listing is denied, and exits 0. We had thought that it went on to send every file, until a test and an independent tester, a model, showed otherwise. `mc_mirror_fails_if_its_key_may_not_list` is expected to fail.

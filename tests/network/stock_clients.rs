@@ -276,40 +276,31 @@ async fn mc_mirror_fails_while_the_gateway_is_down() {
     assert!(!mirrored.succeeded, "mc reports success");
 }
 
-/// Mirrors a folder of one file with a new key that has only this access.
-async fn mirror_with(rig: &Rig, access: Access, target: &str) -> Ran {
-    fs::create_dir_all(rig.path("folder")).unwrap();
+/// Mirrors a folder of one file with a key that has only this access.
+async fn mirror_with(access: Access) -> Ran {
+    let rig = three_nodes().start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    fs::create_dir(rig.path("folder")).unwrap();
     fs::write(rig.path("folder/file"), "bytes").unwrap();
     let scope = Scope { access, ..Scope::default() };
-    let key = Tenants::edit(&config(rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
     let signer = format!("//{}:{}@", key.id, key.secret.expose());
     let mut mc = rig.command("mc");
     mc.env("MC_HOST_gateway", rig.s3_endpoint(0).replace("//", &signer));
     mc.env("MC_CONFIG_DIR", rig.path("mc")).env("MC_UPDATE", "off");
-    Ran::of(mc.args(["mirror", "folder", target])).await
+    Ran::of(mc.args(["mirror", "folder", "gateway/lab/run"])).await
 }
 
 #[tokio::test]
 async fn mc_mirror_fails_if_its_uploads_are_denied() {
-    let rig = three_nodes().start().await;
-    rig.s3().ensure_bucket(BUCKET).await.unwrap();
-    for (access, target) in
-        [(Access::ReadOnly, "gateway/lab/run"), (Access::WriteOnly, "gateway/missing/run")]
-    {
-        let mirrored = mirror_with(&rig, access, target).await;
-        assert!(!mirrored.succeeded && mirrored.stderr.contains("Failed to copy"), "{mirrored:?}");
-    }
-    mirror_with(&rig, Access::WriteOnly, "gateway/lab/run").await.ok();
-    assert_eq!(rig.read("run/file").await.unwrap(), "bytes");
+    let mirrored = mirror_with(Access::ReadOnly).await;
+    assert!(!mirrored.succeeded && mirrored.stderr.contains("Failed to copy"), "{mirrored:?}");
 }
 
 #[tokio::test]
 #[should_panic(expected = "mc reports success")]
-async fn mc_mirror_fails_if_a_write_only_key_meets_another_file_of_the_same_name() {
-    let rig = three_nodes().start().await;
-    rig.save("run/file", &random_bytes(1)).await;
-    let mirrored = mirror_with(&rig, Access::WriteOnly, "gateway/lab/run").await;
-    assert!(!mirrored.succeeded, "mc reports success");
+async fn mc_mirror_fails_if_its_key_may_not_list() {
+    assert!(!mirror_with(Access::WriteOnly).await.succeeded, "mc reports success");
 }
 
 /// Runs a client over a link that breaks once, when it has carried most of a file of `FILE_BYTES`.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Version};
-use objects::Failure;
 use protocol::UNREAD_SECTORS_HEADER;
 use rustix::fs::FileType;
 use s3s::HttpResponse;
@@ -73,11 +72,9 @@ impl Heedless {
                     tokio::time::sleep(MC_PAUSE).await;
                 }
             }
-            // A key that may only write sends every file again, and must get past the saved ones.
-            Self::McUpload => alarm_mc(response, |xml| {
-                SKIPPED_BY_MC.iter().any(|code| xml.contains(code))
-                    && !xml.contains(&Failure::WouldOverwrite.to_string())
-            }),
+            Self::McUpload => {
+                alarm_mc(response, |xml| SKIPPED_BY_MC.iter().any(|it| xml.contains(it)))
+            }
         }
     }
 }
