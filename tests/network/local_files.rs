@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use protocol::{Credits, Profile};
+use protocol::{Credits, Profile, VersionId};
 use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};
 use serde_json::Value;
 
@@ -382,4 +382,75 @@ async fn a_catalogue_that_may_lack_a_deletion_does_not_take_its_mark_away() {
         let ran = intercepted(&rig, args, |_| Verdict::MarkIncomplete).await;
         assert!(mark.exists() && ran.stderr.contains("lists it again"), "{ran:?}");
     }
+}
+
+/// The names in the lab's folder of receipts.
+fn kept_names(rig: &Rig) -> BTreeSet<String> {
+    let kept = fs::read_dir(rig.path(FOLDERS[1])).unwrap();
+    kept.map(|it| it.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn a_catalogue_that_may_lack_the_last_version_does_not_set_its_receipt_aside() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let earlier = rig.s3().receipt(BUCKET, "data/notes").await.unwrap();
+    let earlier: &str = serde_json::to_string(&earlier).unwrap().leak();
+    write(&rig, "later/notes", "friday");
+    rig.cli(["put", "later", FOLDERS[0], KEEPING]).await.ok();
+    let show_earlier = |line: &str| match line.contains("receipt=") {
+        true => Verdict::Serve(earlier),
+        false if line.contains("ends=") => Verdict::Carry,
+        false => Verdict::MarkIncomplete,
+    };
+    let get = ["get", FOLDERS[0], "data", KEEPING, "--accept-changes"];
+    // With a copy of other bytes, `receipts` cannot make do with the receipt that it has.
+    let collect = ["receipts", FOLDERS[0], "--data=data", KEEPING, "--accept-changes"];
+    for args in [get, collect] {
+        let ran = intercepted(&rig, &args, show_earlier).await;
+        rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+        assert_eq!(read(&rig, "out/notes"), "friday", "after {}", args[0]);
+        assert!(ran.stderr.contains("its receipt was not kept, since"), "{ran:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_catalogue_that_may_lack_a_deletion_brings_back_no_version_that_has_no_receipt() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let mark = |version| rig.path(format!("kept/lab/data/gone.{}.deleted", VersionId(version)));
+    let first = rig.s3().receipt(BUCKET, "data/gone").await.unwrap().claim.entry.label.version;
+    let second = rig.save("data/gone", &"1".into()).await.claim.entry.label.version;
+    fs::write(mark(first), "").unwrap();
+    // This is what an `rm` leaves if it hides the version that the catalogue has, or a later one.
+    for hidden in [second, second + 1] {
+        fs::write(mark(hidden), "").unwrap();
+        let before = kept_names(&rig);
+        for args in [
+            &["get", FOLDERS[0], "copy", KEEPING][..],
+            &["receipts", FOLDERS[0], KEEPING, "--accept-changes"],
+            &["audit", FOLDERS[0], KEEPING],
+        ] {
+            let ran = intercepted(&rig, args, |_| Verdict::MarkIncomplete).await;
+            assert_eq!(kept_names(&rig), before, "{ran:?}");
+        }
+        fs::remove_file(mark(hidden)).unwrap();
+    }
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert!(rig.path("copy/gone").exists() && !rig.path("out/gone").exists());
+
+    // A version from after the deletion is kept, since this may be the last chance.
+    intercepted(&rig, &["get", FOLDERS[0], "copy", KEEPING], |_| Verdict::MarkIncomplete).await;
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert_eq!(read(&rig, "out/gone"), "1");
+}
+
+#[tokio::test]
+async fn put_at_an_incomplete_gateway_fails_only_if_a_restore_might_not_give_its_file() {
+    let rig = with_saved(&[("notes", "monday")]).await;
+    let put = ["put", "data", FOLDERS[0], KEEPING];
+    write(&rig, "data/notes", "tuesday");
+    intercepted(&rig, &put, |_| Verdict::MarkIncomplete).await.ok();
+
+    write(&rig, &format!("kept/lab/data/notes.{}.deleted", VersionId(u64::MAX >> 1)), "");
+    assert_names(&intercepted(&rig, &put, |_| Verdict::MarkIncomplete).await, "has recovered");
+    rig.cli(put).await.ok();
 }
