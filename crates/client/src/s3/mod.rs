@@ -134,6 +134,11 @@ impl S3 {
         self.saw_incomplete.load(Ordering::Relaxed)
     }
 
+    /// Whether either is so, and the gateway may not have heard of a later version or a deletion.
+    pub fn may_be_stale(&self) -> bool {
+        self.saw_read_only() || self.saw_incomplete()
+    }
+
     /// Fetches a listing or a receipt.
     async fn look_up(&self, url: Url) -> Result<String, S3Error> {
         text(self.begin_look_up(url).await?).await

@@ -17,7 +17,7 @@ use protocol::Receipt;
 use serde_json::json;
 
 use super::contents::{Likeness, OLDER, likeness};
-use super::drawer::{Kept, OwnDrawer};
+use super::drawer::{Kept, OUTDATED, OwnDrawer};
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked, exclusion};
@@ -149,6 +149,10 @@ impl Collect {
             let (file, _share) =
                 (place.with_key(listed.key.clone()), progress.share(size_of(listed)));
             let collected = collector.collect(&file, listed).await.with_context(|| file.clone())?;
+            let Some(collected) = collected else {
+                progress.aside(|| note(format_args!("warning: {file}: {OUTDATED}")));
+                return Ok(());
+            };
             collected.count_in(&mut lock(&totals));
             progress.aside(|| collected.show(&file, out))
         });
@@ -169,8 +173,7 @@ impl Collect {
     ) -> Result<Vec<anyhow::Error>> {
         let listed = BTreeSet::from_iter(files.iter().map(|file| file.key.as_str()));
         let mut missing = drawer.missing(kept, |key| listed.contains(key), s3).await;
-        let is_current = !s3.saw_read_only() && !s3.saw_incomplete();
-        if self.accept_deletions && is_current && !missing.is_empty() {
+        if self.accept_deletions && !s3.may_be_stale() && !missing.is_empty() {
             let tenant = drawer.confirm_tenant(s3, &self.place, files).await?;
             // A file that the lab still has is not one that its sync deleted.
             let is_deleted = |file: &mut Place| {
@@ -198,7 +201,8 @@ impl Collect {
 }
 
 impl Collector {
-    async fn collect(&self, file: &Place, listed: &Listed) -> Result<Collected> {
+    /// Returns `None` if the gateway's receipt is [`OUTDATED`].
+    async fn collect(&self, file: &Place, listed: &Listed) -> Result<Option<Collected>> {
         if let Some(damage) = self.kept.damage_to(file, &self.drawer) {
             return Err(damage.error());
         }
@@ -211,7 +215,7 @@ impl Collector {
             && self.is_kept(&own.receipt).await?
         {
             let (path, is_checked_against_data) = (own.path.clone(), !own.is_unchecked);
-            return Ok(Collected { path, was_here: true, is_checked_against_data });
+            return Ok(Some(Collected { path, was_here: true, is_checked_against_data }));
         }
 
         let size_bytes = listed.size_bytes.unwrap_or_default();
@@ -229,7 +233,7 @@ impl Collector {
         }
         if let Some(own) = own.filter(|own| own.is_back_at_a_stale(&self.s3, &shown)) {
             let (path, is_checked_against_data) = (own.path.clone(), !own.is_unchecked);
-            return Ok(Collected { path, was_here: true, is_checked_against_data });
+            return Ok(Some(Collected { path, was_here: true, is_checked_against_data }));
         }
         match self.is_kept(&shown).await {
             Ok(true) => self.keep(shown, own, copy.is_some()).await,
@@ -275,17 +279,22 @@ impl Collector {
         is_kept.inspect_err(|_| self.has_waited_in_vain.set(true))
     }
 
-    async fn keep(&self, shown: Receipt, own: Option<&Own>, has_copy: bool) -> Result<Collected> {
+    async fn keep(
+        &self,
+        shown: Receipt,
+        own: Option<&Own>,
+        has_copy: bool,
+    ) -> Result<Option<Collected>> {
         let vouches =
             |own: &Own| !own.is_unchecked && likeness(&own.receipt, &shown) == Likeness::Same;
         let is_checked_against_data = has_copy || own.is_some_and(vouches);
         let path = if is_checked_against_data {
-            accept(&self.drawer, &shown, own).await?
+            accept(&self.drawer, &shown, own, &self.s3).await?
         } else {
-            let (drawer, own) = (self.drawer.clone(), own.cloned());
-            daemon::blocking(move || drawer.accept_unchecked(&shown, own.as_ref())).await?
+            let (drawer, own, s3) = (self.drawer.clone(), own.cloned(), self.s3.clone());
+            daemon::blocking(move || drawer.accept_unchecked(&shown, own.as_ref(), &s3)).await?
         };
-        Ok(Collected { path, was_here: false, is_checked_against_data })
+        Ok(path.map(|path| Collected { path, was_here: false, is_checked_against_data }))
     }
 }
 

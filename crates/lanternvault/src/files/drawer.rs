@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::Place;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::kept::{
-    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks, path_of_version,
-    read_checked, stem_of,
+    DELETED, DELETING, Damage, LoneMarks, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
+    path_of_version, read_checked, stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::retry::despite_proxy_errors;
@@ -36,6 +36,11 @@ const MAX_NAME_BYTES: usize = 200;
 pub(super) const MISSING: &str = "you have a receipt for it and have not `rm`ed it, but the gateway \
     does not list it, and so will not renew it. `get` your receipt and `put` the file again. If it \
     was meant to go, `audit --accept-deletions`";
+
+/// Said of a receipt that is not accepted.
+pub(super) const OUTDATED: &str = "its receipt was not kept, since yours record a later version or a \
+    deletion, and the gateway is read-only or lacks part of its catalogue. If the change was meant, \
+    run this again once the gateway has recovered";
 
 #[derive(Args)]
 pub(super) struct DrawerOption {
@@ -64,6 +69,7 @@ pub(super) struct Drawer {
 pub(super) struct OwnDrawer {
     drawer: Drawer,
     owner: Arc<Owner>,
+    lone_marks: Arc<LoneMarks>,
 }
 
 /// What the lab's receipts say of a file or a folder.
@@ -142,7 +148,7 @@ impl DrawerOption {
     pub(super) fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
         let drawer = self.find(network)?;
         let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
-        Ok(OwnDrawer { drawer, owner: Arc::new(owner) })
+        Ok(OwnDrawer { drawer, owner: Arc::new(owner), lone_marks: Arc::default() })
     }
 }
 
@@ -225,29 +231,68 @@ impl OwnDrawer {
     }
 
     /// Keeps a gateway's receipt as the one that its file is to have from now on, whatever its number.
-    pub(super) fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
-        let path = self.make_current(receipt, own)?;
-        let mark = path.with_extension(UNCHECKED);
-        if mark.is_file() {
-            fs::remove_file(mark).with_context(|| cannot_keep(&self.folder))?;
-        }
-        Ok(path)
+    /// Returns where it is, or `None` if it is [`OUTDATED`] and nothing was changed.
+    pub(super) fn accept(
+        &self,
+        receipt: &Receipt,
+        own: Option<&Own>,
+        s3: &S3,
+    ) -> Result<Option<PathBuf>> {
+        self.make_current(receipt, own, s3, true)
     }
 
-    /// The same for one that has not been compared with its bytes. The mark is made first, so that
-    /// an interruption never leaves the receipt without it.
-    pub(super) fn accept_unchecked(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+    /// The same for one that has not been compared with its bytes.
+    pub(super) fn accept_unchecked(
+        &self,
+        receipt: &Receipt,
+        own: Option<&Own>,
+        s3: &S3,
+    ) -> Result<Option<PathBuf>> {
+        self.make_current(receipt, own, s3, false)
+    }
+
+    /// A gateway that may be out of date can add to the lab's record, but never overrules it.
+    fn make_current(
+        &self,
+        receipt: &Receipt,
+        own: Option<&Own>,
+        s3: &S3,
+        is_checked: bool,
+    ) -> Result<Option<PathBuf>> {
         self.owner.admit(&tenant_of(receipt))?;
+        let is_stale = s3.may_be_stale();
+        if is_stale && self.knows_better(receipt, own) {
+            return Ok(None);
+        }
         let version = receipt.claim.entry.label.version;
-        make_mark(&self.path_of_version(&Place::of(receipt), version, UNCHECKED))
-            .with_context(|| cannot_keep(&self.folder))?;
-        self.make_current(receipt, own)
+        let unchecked = self.path_of_version(&Place::of(receipt), version, UNCHECKED);
+        // The mark is made first, so that an interruption never leaves the receipt without it.
+        if !is_checked {
+            make_mark(&unchecked).with_context(|| cannot_keep(&self.folder))?;
+        }
+        let path = self.keep(receipt)?;
+        if !is_stale {
+            self.overrule(receipt, &path, own)?;
+        }
+        if is_checked && unchecked.is_file() {
+            fs::remove_file(unchecked).with_context(|| cannot_keep(&self.folder))?;
+        }
+        Ok(Some(path))
     }
 
-    fn make_current(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+    /// Whether the folder records something later than this version: another one, or a deletion.
+    fn knows_better(&self, shown: &Receipt, own: Option<&Own>) -> bool {
+        let version = shown.claim.entry.label.version;
+        let path = self.path_of_version(&Place::of(shown), version, "receipt");
+        let mut marks = deletion_marks().into_iter().chain([SUPERSEDED.into()]);
+        own.is_some_and(|own| own.is_of(Some(&tenant_of(shown))) && own.version() > version)
+            || marks.any(|mark| path.with_extension(mark).is_file())
+            || (!path.exists() && self.lone_marks.has_one_after(&path))
+    }
+
+    /// Changes the marks so that this receipt, which is kept at `path`, is the one that counts.
+    fn overrule(&self, receipt: &Receipt, path: &Path, own: Option<&Own>) -> Result<()> {
         let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
-        self.owner.admit(&tenant)?;
-        let path = self.keep(receipt)?;
         // If the file stood when this command began, a mark is from an `rm` that the gateway may
         // have taken after it showed this receipt.
         let stood = own.is_some_and(|own| own.path == path && !own.is_deleted);
@@ -266,8 +311,7 @@ impl OwnDrawer {
                 |version| make_mark(&self.path_of_version(&place, *version, SUPERSEDED)),
             )
         };
-        mark().with_context(|| cannot_keep(&self.folder))?;
-        Ok(path)
+        mark().with_context(|| cannot_keep(&self.folder))
     }
 
     /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
@@ -276,9 +320,9 @@ impl OwnDrawer {
     pub(super) fn follow(&self, own: &Own, shown: &Receipt, s3: &S3) -> Result<()> {
         let is_later =
             shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown);
-        if is_later || (own.is_back(shown) && !own.is_back_at_a_stale(s3, shown)) {
+        if is_later || own.is_back(shown) {
             let accept = if own.is_unchecked { Self::accept_unchecked } else { Self::accept };
-            accept(self, shown, Some(own))?;
+            accept(self, shown, Some(own), s3)?;
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use tokio::sync::OnceCell;
 use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
-use super::drawer::MISSING;
+use super::drawer::{MISSING, OUTDATED};
 use super::goal::{Goal, Route};
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
@@ -164,11 +164,15 @@ impl Get {
                         .right_stream())
                 };
                 let (done, shown) = fetch(shown, rest, &goal, &transfer, share).await?;
-                let is_gone = own.is_some_and(|own| own.is_back_at_a_stale(&s3, &shown));
-                let kept = match !is_gone && self.may_keep(&shown, own, &path, &transfer).await {
-                    true => Some(accept(&drawer, &shown, own).await?),
-                    false => None,
-                };
+                let mut kept = None;
+                if self.may_keep(&shown, own, &path, &transfer).await {
+                    kept = accept(&drawer, &shown, own, &s3).await?;
+                    if kept.is_none() {
+                        transfer
+                            .progress
+                            .aside(|| note(format_args!("warning: {file}: {OUTDATED}")));
+                    }
+                }
                 transfer.show(done, &path, &shown, kept.as_deref())
             };
             fetched.await.with_context(|| file.to_string())

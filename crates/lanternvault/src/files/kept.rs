@@ -5,13 +5,15 @@
 //! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has had no success.
 //! `.unchecked` says that the receipt was collected without being compared with the file's bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::{fs, io};
 
 use anyhow::{Result, anyhow};
 use client::Checker;
 use client::s3::{Credentials, S3};
+use daemon::lock;
 use itertools::Itertools;
 use protocol::{DeletionId, Receipt, TenantId, VersionId};
 use walkdir::WalkDir;
@@ -61,6 +63,11 @@ pub(super) struct Scan {
     pub(super) damaged: Vec<Damage>,
 }
 
+/// The marks of deleted versions that have no receipt: by folder, the last one of each stem. A folder
+/// can be large, so it is read once.
+#[derive(Default)]
+pub(super) struct LoneMarks(Mutex<HashMap<PathBuf, HashMap<PathBuf, PathBuf>>>);
+
 impl Own {
     pub(super) fn version(&self) -> u64 {
         self.receipt.claim.entry.label.version
@@ -106,7 +113,7 @@ impl Own {
 
     /// The same from a gateway that may not have heard of the deletion, so that the mark must stay.
     pub(super) fn is_back_at_a_stale(&self, s3: &S3, shown: &Receipt) -> bool {
-        self.is_back(shown) && (s3.saw_read_only() || s3.saw_incomplete())
+        self.is_back(shown) && s3.may_be_stale()
     }
 
     pub(super) fn warn_if_back(&self, shown: &Receipt) {
@@ -139,6 +146,25 @@ impl Damage {
 
     pub(super) fn error(&self) -> anyhow::Error {
         anyhow!("{}", self.message)
+    }
+}
+
+impl LoneMarks {
+    /// Whether there is one for a later version than that of the receipt which would be at `path`.
+    pub(super) fn has_one_after(&self, path: &Path) -> bool {
+        let Some(folder) = path.parent() else { return false };
+        let is_lone = |it: &PathBuf| {
+            it.extension().is_some_and(|ending| ending == DELETED)
+                && !it.with_extension("receipt").exists()
+        };
+        let read = || {
+            let paths = folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+            // Versions have a fixed width, so later ones sort last.
+            paths.filter(is_lone).map(|it| (stem_of(&it), it)).into_grouping_map().max()
+        };
+        let mut folders = lock(&self.0);
+        let marks = folders.entry(folder.into()).or_insert_with(read);
+        marks.get(&stem_of(path)).is_some_and(|last| *last > path.with_extension(DELETED))
     }
 }
 

@@ -103,7 +103,7 @@ impl Selection {
         let keys: HashSet<_> = listed.into_iter().map(|it| it.key).collect();
         for file in files {
             file.is_listed = keys.contains(&file.place.key);
-            file.may_skip = !s3.saw_incomplete() && !s3.saw_read_only();
+            file.may_skip = !s3.may_be_stale();
         }
         Ok(walked)
     }

@@ -169,7 +169,7 @@ impl Put {
             putting.check_sealed_again(&files).await?;
             // Nothing shows whether the unread sectors are still those that were unread at the start.
             let Putting { s3, drawer, .. } = &putting;
-            ensure!(!s3.saw_read_only() && !s3.saw_incomplete(), STALE);
+            ensure!(!s3.may_be_stale(), STALE);
             self.selection.check_none_added(&files, &drawer.folder)?;
         }
         Ok(())
@@ -297,7 +297,7 @@ impl Putting {
         let own = self.own.get(&file.place.key);
         if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
             // The wait may be long, and may fail.
-            accept(&self.drawer, &receipt, own).await?;
+            accept(&self.drawer, &receipt, own, &self.s3).await?.context(STALE)?;
             let safe = self.until_safe(upkeep, receipt.clone()).await;
             let safe =
                 safe.context("it is saved, but not shown sealed on three proven replicas")?;
@@ -312,7 +312,7 @@ impl Putting {
             let sealed = Sealed { footprint, fingerprint };
             self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
         }
-        let kept = accept(&self.drawer, &receipt, own).await?;
+        let kept = accept(&self.drawer, &receipt, own, &self.s3).await?.context(STALE)?;
         self.transfer.show(done, &file.path, &receipt, Some(&kept))
     }
 

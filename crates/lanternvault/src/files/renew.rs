@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
 use super::contents::{check_same, read_and_check};
-use super::drawer::{DrawerOption, Kept, MISSING, OwnDrawer};
+use super::drawer::{DrawerOption, Kept, MISSING, OUTDATED, OwnDrawer};
 use super::kept::Damage;
 use super::place::{Place, Source};
 use super::progress::{Progress, fail_if_any};
@@ -251,7 +251,8 @@ impl Listing {
         drop(reading);
         upkeep.check_new(&new).await?;
 
-        Ok((new.ends(), accept(&self.drawer, &new, self.kept.files.get(&listed.key)).await?))
+        let kept = accept(&self.drawer, &new, self.kept.files.get(&listed.key), &self.s3).await?;
+        Ok((new.ends(), kept.context(OUTDATED)?))
     }
 
     fn damage_to(&self, listed: &Listed) -> Option<&Damage> {

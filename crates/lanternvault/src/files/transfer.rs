@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use clap::Args;
 use client::Checker;
+use client::s3::S3;
 use futures::Stream;
 use protocol::Receipt;
 use serde_json::json;
@@ -46,14 +47,15 @@ impl TransferOptions {
     }
 }
 
-/// Accepts a gateway's receipt that has been checked against its bytes, and returns where it is.
+/// Accepts a gateway's receipt that has been checked against its bytes, as [`OwnDrawer::accept`] does.
 pub(super) async fn accept(
     drawer: &OwnDrawer,
     receipt: &Receipt,
     own: Option<&Own>,
-) -> Result<PathBuf> {
-    let (drawer, receipt, own) = (drawer.clone(), receipt.clone(), own.cloned());
-    daemon::blocking(move || drawer.accept(&receipt, own.as_ref())).await
+    s3: &S3,
+) -> Result<Option<PathBuf>> {
+    let (drawer, receipt, own, s3) = (drawer.clone(), receipt.clone(), own.cloned(), s3.clone());
+    daemon::blocking(move || drawer.accept(&receipt, own.as_ref(), &s3)).await
 }
 
 impl Transfer {

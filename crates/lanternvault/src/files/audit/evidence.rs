@@ -205,7 +205,7 @@ impl Auditor {
                 None
             }
         };
-        let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
+        let is_current = listing.is_some() && !self.s3.may_be_stale();
         let (listing, reached) = listing.unzip();
         let listing = listing.unwrap_or_default();
         let accepts_deletions = deletions != Deletions::Refused && is_current;
