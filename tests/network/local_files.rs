@@ -454,3 +454,52 @@ async fn put_at_an_incomplete_gateway_fails_only_if_a_restore_might_not_give_its
     assert_names(&intercepted(&rig, &put, |_| Verdict::MarkIncomplete).await, "has recovered");
     rig.cli(put).await.ok();
 }
+
+/// Runs an `rm` of `data/gone` that gets no answer, and whose deletion arrives after `meanwhile`.
+async fn rm_with_no_answer(rig: &Rig, meanwhile: impl Fn()) {
+    let lose_answer = |line: &str| match line.starts_with("DELETE") {
+        true => {
+            meanwhile();
+            Verdict::LoseAnswer
+        }
+        false => Verdict::Carry,
+    };
+    let ran = intercepted(rig, &["rm", "s3://lab/data/gone", KEEPING], lose_answer).await;
+    assert_names(&ran, "no whole answer");
+}
+
+#[tokio::test]
+async fn an_interrupted_rm_is_recorded_for_a_version_that_a_renewal_made_meanwhile() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let renew = || {
+        let mut renew = rig.command(binary()).into_std();
+        assert!(renew.args(["renew", "s3://lab/data/gone", KEEPING]).status().unwrap().success());
+    };
+    let next = [&["rm", "s3://lab/data/gone", KEEPING][..], &["get", FOLDERS[0], "copy", KEEPING]];
+    for args in next {
+        rig.cli(["put", "data", FOLDERS[0], KEEPING]).await.ok();
+        rm_with_no_answer(&rig, renew).await;
+        let unsettled = rig.cli(["get", FOLDERS[1], "unsettled"]).await;
+
+        let ran = rig.cli(args).await;
+        rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+        assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists(), "{ran:?}");
+        assert!(unsettled.stderr.contains("never finished"), "{unsettled:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_rm_does_not_excuse_the_removal_of_a_file_that_was_saved_after_it() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let get = ["get", FOLDERS[0], "copy", KEEPING];
+    rm_with_no_answer(&rig, || ()).await;
+    rig.save("data/gone", &"1".into()).await;
+    rig.cli(get).await.ok();
+    rig.s3().delete(BUCKET, "data/gone").await.unwrap();
+    assert_names(&rig.cli(get).await, "no longer lists 1 file");
+
+    // A `put` takes the id back, so that not even a gateway which lies about the order can use it.
+    assert!(kept_names(&rig).iter().any(|name| name.ends_with(".deleting")));
+    rig.cli(["put", "data", FOLDERS[0], KEEPING]).await.ok();
+    assert!(!kept_names(&rig).iter().any(|name| name.ends_with(".deleting")));
+}
