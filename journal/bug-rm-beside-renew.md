@@ -10,4 +10,4 @@
 
 **The test** is `an_rm_is_recorded_for_a_version_that_a_renewal_made_since_its_listing`.
 
-**The cost.** That listing replaces one of files, and is longer where files have many versions. An `rm` that is killed before it has marked only the receipts that it saw at its start. `audit` then names the file as missing.
+**The cost.** That listing replaces one of files, and is longer where files have many versions. An `rm` that gets no answer is [settled by the next command](bug-interrupted-rm-beside-renew.md).

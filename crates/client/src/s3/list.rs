@@ -54,6 +54,11 @@ enum VersionsItem {
         key: String,
         version_id: String,
     },
+    #[serde(rename_all = "PascalCase")]
+    DeleteMarker {
+        key: String,
+        version_id: String,
+    },
     NextKeyMarker(String),
     NextVersionIdMarker(String),
     #[serde(other)]
@@ -65,13 +70,13 @@ pub(super) fn parse_version(id: &str) -> Option<u64> {
 }
 
 impl S3 {
-    /// Tells `found` the key and the number of each version under `prefix`, apart from deletions,
-    /// for as long as it returns true.
+    /// Tells `found` the key and the number of each version under `prefix`, and whether it is a
+    /// deletion. Once it has returned false, no further page is fetched.
     pub async fn each_version(
         &self,
         bucket: &str,
         prefix: &str,
-        mut found: impl FnMut(String, u64) -> bool,
+        mut found: impl FnMut(String, u64, bool) -> bool,
     ) -> Result<(), S3Error> {
         let decoded = |key: &str| percent_decode_str(key).decode_utf8_lossy().into_owned();
         let (mut after_key, mut after_version) = (String::new(), String::new());
@@ -83,20 +88,21 @@ impl S3 {
             }
             let url = self.sign(Method::Get, self.bucket(bucket, "")?.base_url().clone(), &query);
             after_key.clear();
+            let mut goes_on = true;
             for item in parse_xml::<VersionsPage>(&self.look_up(url).await?)?.items {
+                let is_deletion = matches!(item, VersionsItem::DeleteMarker { .. });
                 match item {
-                    VersionsItem::Version { key, version_id } => {
+                    VersionsItem::Version { key, version_id }
+                    | VersionsItem::DeleteMarker { key, version_id } => {
                         let version = parse_version(&version_id).ok_or(S3Error::Malformed)?;
-                        if !found(decoded(&key), version) {
-                            return Ok(());
-                        }
+                        goes_on &= found(decoded(&key), version, is_deletion);
                     }
                     VersionsItem::NextKeyMarker(key) => after_key = decoded(&key),
                     VersionsItem::NextVersionIdMarker(version) => after_version = version,
                     VersionsItem::Other => {}
                 }
             }
-            if after_key.is_empty() {
+            if !goes_on || after_key.is_empty() {
                 return Ok(());
             }
         }

@@ -18,6 +18,7 @@ use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, TenantId, V
 use serde::{Deserialize, Serialize};
 
 use super::Place;
+use super::attempts::hidden_by_attempt;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::kept::{
     DELETED, DELETING, Damage, LoneMarks, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
@@ -330,9 +331,32 @@ impl OwnDrawer {
     /// Records that the lab meant a file to go. Its receipt stays.
     pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
         make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))?;
-        // The first mark overrides it.
+        // The first mark overrides these.
         _ = fs::remove_file(own.path.with_extension(DELETING));
+        own.earlier_attempts().for_each(|(_, mark)| _ = fs::remove_file(mark));
         Ok(())
+    }
+
+    /// The same for an `rm` that had no answer, given the version that [`hidden_by_attempt`] found.
+    pub(super) fn note_arrival(&self, own: &Own, hidden: u64) -> Result<()> {
+        if hidden > own.version() {
+            let tenant = tenant_of(&own.receipt);
+            self.note_deletion_of(&Place::of(&own.receipt), hidden, Some(&tenant))?;
+        }
+        self.note_deletion(own)
+    }
+
+    /// For a file that the lab has put again. The gateway may know the id of an `rm` from before this
+    /// command, and must not be able to pass off a removal of the new version as that one.
+    pub(super) fn withdraw_attempts(&self, own: &Own, saved: &Receipt) {
+        let last = (own.version(), own.path.with_extension(DELETING));
+        for (version, mark) in own.earlier_attempts().chain([last]) {
+            let marked = mark.metadata().and_then(|it| it.modified());
+            if version < saved.claim.entry.label.version && marked.is_ok_and(|it| it < self.opened)
+            {
+                _ = fs::remove_file(mark);
+            }
+        }
     }
 
     /// The same for a version that has no receipt here, in case another command is about to keep one.
@@ -366,12 +390,12 @@ impl OwnDrawer {
     /// Whether the lab itself deleted a file that the gateway does not list. An `rm` that had no
     /// answer counts only if a tombstone has its id.
     pub(super) async fn is_own_deletion(&self, own: &Own, s3: &S3) -> bool {
-        let has_arrived = has_arrived(own, s3).await == Ok(true);
-        if has_arrived {
+        let hidden = hidden_by_attempt(own, &self.checker, s3).await.ok().flatten();
+        if let Some(hidden) = hidden {
             // If this fails, the next command asks again.
-            _ = self.note_deletion(own);
+            _ = self.note_arrival(own, hidden);
         }
-        own.is_deleted || has_arrived
+        own.is_deleted || hidden.is_some()
     }
 
     /// The files that the lab has saved and not deleted, and that the gateway does not list.
@@ -507,13 +531,6 @@ impl Drawer {
     fn path_of(&self, place: &Place) -> PathBuf {
         self.folder.join(filed_as(place))
     }
-}
-
-/// Whether a tombstone has the id of an `rm` whose outcome is not recorded.
-pub(super) async fn has_arrived(own: &Own, s3: &S3) -> Result<bool, S3Error> {
-    let Some(id) = own.pending_deletion().filter(|_| !own.is_deleted) else { return Ok(false) };
-    let file = Place::of(&own.receipt);
-    Ok(s3.deletion_ids(&file.bucket, &file.key).await?.contains(&id))
 }
 
 /// Where in a drawer a file's receipts are, but for their versions and endings. A part of a key that

@@ -19,6 +19,7 @@ use protocol::{DeletionId, Receipt, TenantId, VersionId};
 use walkdir::WalkDir;
 
 use super::Place;
+use super::contents::{Likeness, likeness};
 use super::tenants::tenant_of;
 use crate::options::read_json;
 use crate::output::note;
@@ -103,7 +104,27 @@ impl Own {
 
     /// The id of an `rm` that may or may not have deleted it.
     pub(super) fn pending_deletion(&self) -> Option<DeletionId> {
-        fs::read_to_string(self.path.with_extension(DELETING)).ok()?.parse().ok()
+        deletion_id_in(&self.path.with_extension(DELETING))
+    }
+
+    /// The `.deleting` marks of its earlier versions, each with that version.
+    pub(super) fn earlier_attempts(&self) -> impl Iterator<Item = (u64, PathBuf)> {
+        let (stem, earlier) = (stem_of(&self.path), self.versions.range(..self.version()));
+        let marks =
+            earlier.map(move |version| (*version, path_of_version(&stem, *version, DELETING)));
+        marks.filter(|(_, mark)| mark.exists())
+    }
+
+    /// The marks of each `rm` that may have deleted it. One that was meant for an earlier version
+    /// counts if that may have the same bytes, since a renewal can overtake it.
+    pub(super) fn attempts(&self, checker: &Checker) -> Vec<(u64, PathBuf)> {
+        let may_be_renewed = |(_, mark): &(u64, PathBuf)| {
+            read_checked(&mark.with_extension("receipt"), checker)
+                .is_ok_and(|earlier| likeness(&earlier, &self.receipt) != Likeness::Different)
+        };
+        let last = Some((self.version(), self.path.with_extension(DELETING)));
+        let last = last.filter(|(_, mark)| mark.exists());
+        self.earlier_attempts().filter(may_be_renewed).chain(last).collect()
     }
 
     /// Whether the gateway shows the very version that is marked as deleted.
@@ -233,6 +254,11 @@ impl Scan {
 pub(super) fn deletion_marks() -> Vec<String> {
     let key = Credentials::from_env().map(|it| blake3::hash(it.key().as_bytes()).to_hex());
     [DELETED.into()].into_iter().chain(key.map(|key| format!("del-{key:.12}"))).collect()
+}
+
+/// The id in a `.deleting` mark.
+pub(super) fn deletion_id_in(mark: &Path) -> Option<DeletionId> {
+    fs::read_to_string(mark).ok()?.parse().ok()
 }
 
 /// A receipt's path without its version and ending.

@@ -1,6 +1,7 @@
 //! What a lab does with its files.
 
 mod access_keys;
+mod attempts;
 mod attributes;
 mod audit;
 mod collect;

@@ -313,6 +313,7 @@ impl Putting {
             self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
         }
         let kept = accept(&self.drawer, &receipt, own, &self.s3).await?.context(STALE)?;
+        own.inspect(|own| self.drawer.withdraw_attempts(own, &receipt));
         self.transfer.show(done, &file.path, &receipt, Some(&kept))
     }
 

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::Place;
 use super::drawer::filed_as;
-use super::kept::{DELETED_ELSEWHERE, DELETING, Own, Scan, stem_of};
+use super::kept::{DELETED_ELSEWHERE, Own, Scan, stem_of};
 use super::tenants::{ambiguous, describe, pinned};
 use crate::output::note;
 
@@ -65,7 +65,7 @@ impl Latest {
                 ));
                 continue;
             }
-            if own.path.with_extension(DELETING).exists() {
+            if !own.attempts(checker).is_empty() {
                 note(format_args!(
                     "warning: including {file}, since your `rm` of it never finished"
                 ));

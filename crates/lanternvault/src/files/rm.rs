@@ -11,7 +11,8 @@ use protocol::{DeletionId, TenantId};
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{DrawerOption, OwnDrawer, has_arrived};
+use super::attempts::hidden_by_attempt;
+use super::drawer::{DrawerOption, OwnDrawer};
 use super::kept::Own;
 use super::progress::Progress;
 use super::retry::despite_proxy_errors;
@@ -122,12 +123,13 @@ async fn settle_earlier_attempts(
     let listed = BTreeSet::from_iter(files.iter().map(|file| &file.key));
     let unlisted = own.iter().filter(|(key, _)| !listed.contains(key));
     let settle = async |(key, own): (&String, &Own)| {
-        let settled = despite_proxy_errors(async || has_arrived(own, s3).await).await;
+        let settled =
+            despite_proxy_errors(async || hidden_by_attempt(own, &drawer.checker, s3).await).await;
         match settled
             .with_context(|| format!("cannot tell whether an earlier `rm` deleted {key}"))?
         {
-            true => drawer.note_deletion(own),
-            false => Ok(()),
+            Some(hidden) => drawer.note_arrival(own, hidden),
+            None => Ok(()),
         }
     };
     stream::iter(unlisted).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, settle).await?;
@@ -149,9 +151,9 @@ async fn note_hidden(
     let hidden = despite_proxy_errors(async || {
         let mut hidden = BTreeMap::new();
         // A key's newest version is listed first.
-        let found = |key: String, version| {
+        let found = |key: String, version, is_deletion: bool| {
             let is_past = tombstones.last_key_value().is_some_and(|(last, _)| key > *last);
-            if tombstones.get(&key).is_some_and(|tombstone| version < *tombstone) {
+            if !is_deletion && tombstones.get(&key).is_some_and(|tombstone| version < *tombstone) {
                 hidden.entry(key).or_insert(version);
             }
             !is_past && hidden.len() < tombstones.len()
