@@ -282,3 +282,44 @@ async fn a_file_gets_its_whole_term_however_long_ago_its_parts_were_saved() {
     assert!(receipt.ends() >= now.after(rig.profile().term_windows));
     assert!(rig.read("f").await.unwrap() == bytes);
 }
+
+/// Which answer the gateway gives depends on how far the other completion has got.
+#[tokio::test]
+async fn put_begins_afresh_if_the_upload_that_it_took_up_is_completed_with_other_parts() {
+    let (rig, bytes) = (for_large_files().start().await, random_bytes(64 * MIB + 1000));
+    fs::write(rig.path("file"), &bytes).unwrap();
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let id = begin_upload(&rig).await;
+    fs::write(rig.path("part"), &bytes[..64 * MIB]).unwrap();
+    let parts = format!("--multipart-upload={}", send_part(&rig, &id).await);
+    let put = ["put", "file", "s3://lab/f"];
+
+    for code in ["ConditionalRequestConflict", "OperationAborted"] {
+        let judge = |line: &str| match line.starts_with("POST /lab/f?") {
+            true if line.contains("uploadId=") => Verdict::Answer(409, code),
+            // This is only to end the command, since really saving the file takes long.
+            true => Verdict::Answer(400, "BegunAfresh"),
+            false => Verdict::Carry,
+        };
+        intercepted(&rig, &put, judge).await.fails_with("BegunAfresh");
+    }
+
+    let is_open = Cell::new(true);
+    let complete_first = |line: &str| {
+        if line.starts_with("POST") && line.contains("uploadId=") && is_open.take() {
+            let mut aws = rig.command("aws").into_std();
+            aws.args([
+                "s3api",
+                "complete-multipart-upload",
+                "--bucket=lab",
+                "--key=f",
+                &id,
+                &parts,
+            ]);
+            assert!(aws.output().unwrap().status.success());
+        }
+        Verdict::Carry
+    };
+    intercepted(&rig, &put, complete_first).await.ok();
+    assert!(!is_open.get() && rig.read("f").await.unwrap() == bytes);
+}
