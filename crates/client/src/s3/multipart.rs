@@ -25,6 +25,8 @@ pub(super) const PARTS_AT_ONCE: usize = 4;
 const MAX_PARTS: u64 = 10_000;
 /// Each part that is sent counts as progress, so without a limit a caller would never give up.
 const MAX_RESENDS: u64 = 2;
+/// What a gateway says of an upload that another request is ending, or has ended.
+const ENDED: [&str; 3] = ["ConditionalRequestConflict", "OperationAborted", "NoSuchUpload"];
 
 #[derive(Deserialize)]
 struct Unfinished {
@@ -42,6 +44,8 @@ struct Begun {
 /// A multipart upload that the gateway knows.
 pub(super) struct Multipart {
     id: String,
+    /// Whether another command began it.
+    is_taken_up: bool,
     /// The file's size when it was begun or taken up.
     size_bytes: u64,
     /// The parts that the gateway had then, which may be of another file.
@@ -65,6 +69,21 @@ impl Upload<'_> {
             Some(upload) => upload,
             None => Arc::new(self.take_up_or_begin(size_bytes).await?),
         };
+        match self.finish_despite_losses(upload.clone(), &report).await {
+            // An interrupted command's completion goes on, with the parts that the file had then.
+            // A new upload is completed later, and so gets the later version.
+            Err(error) if upload.is_taken_up && ENDED.iter().any(|it| error.has_code(it)) => {
+                self.finish_despite_losses(Arc::new(self.begin(size_bytes).await?), report).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn finish_despite_losses(
+        &self,
+        upload: Arc<Multipart>,
+        report: impl Fn(Reached),
+    ) -> Result<(), S3Error> {
         match self.finish(upload.clone(), &report).await {
             // The gateway has lost a part's bytes. It does not say which, and still lists the part.
             Err(error) if error.has_code("InvalidPart") || error.has_code("PartUnavailable") => {
@@ -72,8 +91,8 @@ impl Upload<'_> {
                     return Err(error);
                 }
                 let (found, confirmed) = Default::default();
-                let (id, size_bytes) = (upload.id.clone(), upload.size_bytes);
-                self.finish(Arc::new(Multipart { id, size_bytes, found, confirmed }), report).await
+                let emptied = Multipart { id: upload.id.clone(), found, confirmed, ..*upload };
+                self.finish(Arc::new(emptied), report).await
             }
             outcome => outcome,
         }
@@ -87,7 +106,7 @@ impl Upload<'_> {
     ) -> Result<(), S3Error> {
         let Self { s3, bucket, key, .. } = self;
         *lock(&self.begun) = Some(upload.clone());
-        let Multipart { id, size_bytes, found, confirmed } = &*upload;
+        let Multipart { id, size_bytes, found, confirmed, .. } = &*upload;
 
         let (done, missing): (Vec<_>, Vec<_>) =
             (1..).zip(ranges(*size_bytes)).partition(|(it, _)| lock(confirmed).contains_key(it));
@@ -131,16 +150,13 @@ impl Upload<'_> {
     }
 
     async fn take_up_or_begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
-        let (id, found) = match self.left_off(size_bytes).await? {
-            Some((id, found)) => {
-                let parts = (1..).zip(ranges(size_bytes));
-                let missing = parts.filter(|(number, _)| !found.contains_key(number));
-                self.check_affordable(missing.map(|(_, it)| it.end - it.start).sum()).await?;
-                (id, found)
-            }
-            None => (self.begin(size_bytes).await?, Etags::new()),
+        let Some((id, found)) = self.left_off(size_bytes).await? else {
+            return self.begin(size_bytes).await;
         };
-        Ok(Multipart { id, size_bytes, found, confirmed: Mutex::default() })
+        let missing =
+            (1..).zip(ranges(size_bytes)).filter(|(number, _)| !found.contains_key(number));
+        self.check_affordable(missing.map(|(_, it)| it.end - it.start).sum()).await?;
+        Ok(Multipart { id, is_taken_up: true, size_bytes, found, confirmed: Mutex::default() })
     }
 
     /// Returns the part's ETag.
@@ -167,13 +183,15 @@ impl Upload<'_> {
         }
     }
 
-    async fn begin(&self, size_bytes: u64) -> Result<String, S3Error> {
+    async fn begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
         self.check_affordable(size_bytes).await?;
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
         let xml =
             document(self.s3.request(reqwest::Method::POST, create, self.headers).body("")).await?;
         let created = CreateMultipartUpload::parse_response(&xml);
-        Ok(created.map_err(|_| S3Error::Malformed)?.upload_id().into())
+        let id = created.map_err(|_| S3Error::Malformed)?.upload_id().into();
+        let (found, confirmed) = Default::default();
+        Ok(Multipart { id, is_taken_up: false, size_bytes, found, confirmed })
     }
 
     /// An unfinished upload to this name that starts as this file does. Any other is left alone.
@@ -182,7 +200,10 @@ impl Upload<'_> {
         let url = self.s3.sign(Method::Get, self.bucket.base_url().clone(), &query);
         let unfinished: Unfinished = parse_xml(&document(self.s3.http.get(url)).await?)?;
         for begun in unfinished.uploads.into_iter().filter(|begun| begun.key == self.key) {
-            let taken = self.taken(&begun.upload_id).await?;
+            let taken = match self.taken(&begun.upload_id).await {
+                Err(error) if error.has_code("NoSuchUpload") => continue,
+                taken => taken?,
+            };
             if let (Some(etag), Some(first)) = (taken.get(&1), ranges(size_bytes).next())
                 && self.matches(first, etag).await?
             {
