@@ -503,3 +503,15 @@ async fn an_interrupted_rm_does_not_excuse_the_removal_of_a_file_that_was_saved_
     rig.cli(["put", "data", FOLDERS[0], KEEPING]).await.ok();
     assert!(!kept_names(&rig).iter().any(|name| name.ends_with(".deleting")));
 }
+
+#[tokio::test]
+async fn an_accepted_deletion_marks_the_version_that_it_hid_although_that_has_no_receipt() {
+    let rig = with_saved(&[("audit", "1"), ("receipts", "1"), ("stays", "2")]).await;
+    for name in ["audit", "receipts"] {
+        let key = format!("data/{name}");
+        let hidden = rig.save(&key, &"1".into()).await.claim.entry.label.version_id();
+        rig.s3().delete(BUCKET, &key).await.unwrap();
+        let ran = rig.cli([name, FOLDERS[0], KEEPING, "--accept-deletions"]).await;
+        assert!(kept_names(&rig).contains(&format!("{name}.{hidden}.deleted")), "{ran:?}");
+    }
+}
