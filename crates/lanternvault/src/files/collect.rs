@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::contents::{Likeness, OLDER, likeness};
 use super::drawer::{Kept, OUTDATED, OwnDrawer};
+use super::hidden::note_hidden_by_others;
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked, exclusion};
@@ -141,7 +142,7 @@ impl Collect {
         if collector.kept.files.is_empty() {
             place.check_some(&files)?;
         }
-        failures.extend(self.check_unlisted(&collector, &files).await?);
+        failures.extend(self.check_unlisted(&collector, &reached, &files).await?);
 
         let size_of = |file: &Listed| file.size_bytes.unwrap_or_default();
         let (progress, totals) = (Progress::new(files.iter().map(size_of)), Mutex::default());
@@ -169,6 +170,7 @@ impl Collect {
     async fn check_unlisted(
         &self,
         Collector { s3, drawer, kept, copies, .. }: &Collector,
+        reached: &Place,
         files: &[Listed],
     ) -> Result<Vec<anyhow::Error>> {
         let listed = BTreeSet::from_iter(files.iter().map(|file| file.key.as_str()));
@@ -180,10 +182,13 @@ impl Collect {
                 !copies.contains_key(&file.key)
                     && kept.files[&file.key].may_go_with(tenant.as_ref(), false)
             };
+            let mut deleted = Vec::new();
             for file in missing.extract_if(.., is_deleted) {
                 drawer.note_deletion(&kept.files[&file.key])?;
                 note(format_args!("recorded the deletion of {file}"));
+                deleted.push(file.key);
             }
+            note_hidden_by_others(s3, drawer, tenant.as_ref(), reached, deleted).await;
         }
         let missing = BTreeSet::from_iter(missing);
         let unsaved = copies

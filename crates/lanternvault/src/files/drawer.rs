@@ -18,8 +18,8 @@ use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, TenantId, V
 use serde::{Deserialize, Serialize};
 
 use super::Place;
-use super::attempts::hidden_by_attempt;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
+use super::hidden::hidden_by_attempt;
 use super::kept::{
     DELETED, DELETING, Damage, LoneMarks, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
     path_of_version, read_checked, stem_of,

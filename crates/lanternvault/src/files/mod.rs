@@ -1,7 +1,6 @@
 //! What a lab does with its files.
 
 mod access_keys;
-mod attempts;
 mod attributes;
 mod audit;
 mod collect;
@@ -11,6 +10,7 @@ mod draft;
 mod drawer;
 mod get;
 mod goal;
+mod hidden;
 mod kept;
 mod keyless;
 mod lab_key;

@@ -7,12 +7,12 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::{Listed, S3};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::{DeletionId, TenantId};
+use protocol::DeletionId;
 use serde_json::json;
 
 use super::Place;
-use super::attempts::hidden_by_attempt;
 use super::drawer::{DrawerOption, OwnDrawer};
+use super::hidden::{hidden_by_attempt, note_hidden};
 use super::kept::Own;
 use super::progress::Progress;
 use super::retry::despite_proxy_errors;
@@ -86,7 +86,9 @@ impl Remove {
             let file = place.with_key(listed.key.clone());
             let kept = drawer.as_ref().zip(own.get(&file.key));
             let tombstone = delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
-            tombstones.borrow_mut().extend(tombstone.map(|version| (file.key.clone(), version)));
+            tombstones
+                .borrow_mut()
+                .extend(tombstone.map(|version| (file.key.clone(), Some(version))));
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
@@ -134,36 +136,6 @@ async fn settle_earlier_attempts(
     };
     stream::iter(unlisted).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, settle).await?;
     drawer.sync()
-}
-
-/// Records the version that each tombstone hides. Another command may be about to keep its receipt,
-/// and a `renew` may have made it since the listing.
-async fn note_hidden(
-    s3: &S3,
-    drawer: &OwnDrawer,
-    tenant: Option<&TenantId>,
-    place: &Place,
-    tombstones: BTreeMap<String, u64>,
-) -> Result<()> {
-    if tombstones.is_empty() {
-        return Ok(());
-    }
-    let hidden = despite_proxy_errors(async || {
-        let mut hidden = BTreeMap::new();
-        // A key's newest version is listed first.
-        let found = |key: String, version, is_deletion: bool| {
-            let is_past = tombstones.last_key_value().is_some_and(|(last, _)| key > *last);
-            if !is_deletion && tombstones.get(&key).is_some_and(|tombstone| version < *tombstone) {
-                hidden.entry(key).or_insert(version);
-            }
-            !is_past && hidden.len() < tombstones.len()
-        };
-        s3.each_version(&place.bucket, &place.key, found).await.map(|()| hidden)
-    });
-    let hidden = hidden.await.context("the deletions were made, but not all may be recorded")?;
-    hidden
-        .into_iter()
-        .try_for_each(|(key, it)| drawer.note_deletion_of(&place.with_key(key), it, tenant))
 }
 
 /// The deletion's id is on disk before it is sent, so that a later command can learn its outcome.

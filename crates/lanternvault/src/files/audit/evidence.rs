@@ -22,6 +22,7 @@ use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
 use crate::files::drawer::{Hashed, MISSING, OwnDrawer};
+use crate::files::hidden::note_hidden_by_others;
 use crate::files::kept::Own;
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
@@ -216,6 +217,7 @@ impl Auditor {
         };
         let listed = |key| (key, Witnesses { listed: true, ..Witnesses::default() });
         let mut files: BTreeMap<_, _> = listing.into_iter().map(|it| listed(it.key)).collect();
+        let mut deleted = Vec::new();
         for (key, own) in own {
             let file = place.with_key(key);
             let was_sought = reached.as_ref().is_some_and(|it| it.covers(&file));
@@ -230,12 +232,15 @@ impl Auditor {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
                     Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
                 }
+                deleted.push(file.key);
             } else {
                 let kept = Some(own);
                 let unlisted = Witnesses { kept, is_missing: was_sought, ..Witnesses::default() };
                 files.insert(file.key, unlisted);
             }
         }
+        let reached = reached.as_ref().unwrap_or(place);
+        note_hidden_by_others(&self.s3, &self.drawer, tenant.as_ref(), reached, deleted).await;
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
     }
