@@ -438,7 +438,11 @@ async fn a_catalogue_that_may_lack_a_deletion_brings_back_no_version_that_has_no
     assert!(rig.path("copy/gone").exists() && !rig.path("out/gone").exists());
 
     // A version from after the deletion is kept, since this may be the last chance.
-    intercepted(&rig, &["get", FOLDERS[0], "copy", KEEPING], |_| Verdict::MarkIncomplete).await;
+    let get = ["get", FOLDERS[0], "copy", KEEPING];
+    assert_names(
+        &intercepted(&rig, &get, |_| Verdict::MarkIncomplete).await,
+        "may have more files",
+    );
     rig.cli(["get", FOLDERS[1], "out"]).await.ok();
     assert_eq!(read(&rig, "out/gone"), "1");
 }
@@ -514,4 +518,21 @@ async fn an_accepted_deletion_marks_the_version_that_it_hid_although_that_has_no
         let ran = rig.cli([name, FOLDERS[0], KEEPING, "--accept-deletions"]).await;
         assert!(kept_names(&rig).contains(&format!("{name}.{hidden}.deleted")), "{ran:?}");
     }
+}
+
+#[tokio::test]
+async fn an_rm_that_is_interrupted_after_its_answer_is_recorded_for_a_renewed_version() {
+    let rig = with_saved(&[("gone", "1"), ("stays", "2")]).await;
+    let rm = ["rm", "s3://lab/data/gone", KEEPING];
+    let renew_and_interrupt = |line: &str| {
+        if line.starts_with("DELETE") {
+            let mut renew = rig.command(binary()).into_std();
+            assert!(renew.args(["renew", rm[1], KEEPING]).status().unwrap().success());
+        }
+        if line.contains("versions=") { Verdict::HangUp } else { Verdict::Carry }
+    };
+    assert_names(&intercepted(&rig, &rm, renew_and_interrupt).await, "not all may be recorded");
+    assert_names(&rig.cli(rm).await, "there is no file");
+    rig.cli(["get", FOLDERS[1], "out"]).await.ok();
+    assert!(rig.path("out/stays").exists() && !rig.path("out/gone").exists());
 }
