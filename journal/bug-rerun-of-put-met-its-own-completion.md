@@ -11,4 +11,4 @@ To send the completion again would not have helped, since the upload is gone onc
 
 **The test** is `put_begins_afresh_if_the_upload_that_it_took_up_is_completed_with_other_parts`.
 
-**The cost.** The whole file is sent again, as the third run had to do. Other uploads make the same requests as before.
+**The cost.** The whole file is sent again, as the third run had to do. That is so even for unchanged bytes, if the other completion is saved while this run lists or sends parts, and both versions are then paid for. Other uploads make the same requests as before.

@@ -330,11 +330,12 @@ impl OwnDrawer {
 
     /// Records that the lab meant a file to go. Its receipt stays.
     pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
-        make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))?;
-        // The first mark overrides these.
-        _ = fs::remove_file(own.path.with_extension(DELETING));
-        own.earlier_attempts().for_each(|(_, mark)| _ = fs::remove_file(mark));
-        Ok(())
+        self.note_answer(own).map(|()| own.forget_attempts())
+    }
+
+    /// The same for an `rm` that has yet to learn which version it hid, so that its id must stay.
+    pub(super) fn note_answer(&self, own: &Own) -> Result<()> {
+        make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))
     }
 
     /// The same for an `rm` that had no answer, given the version that [`hidden_by_attempt`] found.

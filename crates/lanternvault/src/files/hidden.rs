@@ -65,16 +65,15 @@ pub(super) async fn note_hidden_by_others(
     }
 }
 
-/// The version that an `rm` with no answer hid, if a tombstone has its id and came after the lab's
+/// The version that an unfinished `rm` hid, if a tombstone has its id and came after the lab's
 /// last receipt.
 pub(super) async fn hidden_by_attempt(
     own: &Own,
     checker: &Checker,
     s3: &S3,
 ) -> Result<Option<u64>, S3Error> {
-    let marks = if own.is_deleted { Vec::new() } else { own.attempts(checker) };
     let with_id = |(version, mark): (u64, PathBuf)| Some((version, deletion_id_in(&mark)?));
-    let attempts = Vec::from_iter(marks.into_iter().filter_map(with_id));
+    let attempts = Vec::from_iter(own.attempts(checker).into_iter().filter_map(with_id));
     if attempts.is_empty() {
         return Ok(None);
     }

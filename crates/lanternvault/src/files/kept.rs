@@ -2,7 +2,7 @@
 //!
 //! A file's receipt with the highest version is the one that counts. A mark beside a receipt records
 //! the lab's own word against that: `.superseded` if it has since accepted a lower version, and
-//! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has had no success.
+//! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has not finished.
 //! `.unchecked` says that the receipt was collected without being compared with the file's bytes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -113,6 +113,12 @@ impl Own {
         let marks =
             earlier.map(move |version| (*version, path_of_version(&stem, *version, DELETING)));
         marks.filter(|(_, mark)| mark.exists())
+    }
+
+    /// For when its deletion is recorded. A mark that cannot be removed is only settled again.
+    pub(super) fn forget_attempts(&self) {
+        _ = fs::remove_file(self.path.with_extension(DELETING));
+        self.earlier_attempts().for_each(|(_, mark)| _ = fs::remove_file(mark));
     }
 
     /// The marks of each `rm` that may have deleted it. One that was meant for an earlier version

@@ -86,20 +86,23 @@ impl Remove {
             let file = place.with_key(listed.key.clone());
             let kept = drawer.as_ref().zip(own.get(&file.key));
             let tombstone = delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
-            tombstones
-                .borrow_mut()
-                .extend(tombstone.map(|version| (file.key.clone(), Some(version))));
+            tombstones.borrow_mut().insert(file.key.clone(), tombstone);
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
         });
         let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
-        let recorded = match &drawer {
-            Some(it) => note_hidden(&s3, it, tenant.as_ref(), wanted, tombstones.take())
-                .await
-                .and(it.sync()),
-            None => Ok(()),
-        };
+        let mut recorded = Ok(());
+        if let Some(drawer) = &drawer {
+            let tombstones = tombstones.take();
+            let deleted = Vec::from_iter(tombstones.keys().filter_map(|key| own.get(key)));
+            let noted = note_hidden(&s3, drawer, tenant.as_ref(), wanted, tombstones).await;
+            recorded = noted.and(drawer.sync());
+            // Until now, only the ids could tell a later command that a renewed version is deleted.
+            if recorded.is_ok() {
+                deleted.into_iter().for_each(Own::forget_attempts);
+            }
+        }
         outcome.and(recorded)?;
         if drawer.is_none() {
             note(
@@ -147,5 +150,5 @@ async fn delete(s3: &S3, file: &Place, kept: Option<(&OwnDrawer, &Own)>) -> Resu
     };
     let tombstone =
         despite_proxy_errors(async || s3.delete_with_id(&file.bucket, &file.key, id).await).await?;
-    kept.map_or(Ok(()), |(drawer, own)| drawer.note_deletion(own)).map(|()| tombstone)
+    kept.map_or(Ok(()), |(drawer, own)| drawer.note_answer(own)).map(|()| tombstone)
 }
