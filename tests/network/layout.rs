@@ -177,8 +177,12 @@ async fn no_machine_has_enough_operators_to_hold_every_copy() {
 
 /// Runs a script once a lab has saved `file` at its old shard, and then other bytes at its new one.
 async fn after_a_move(script: &str) -> String {
+    after_a_move_among(["old", "new"], script).await
+}
+
+async fn after_a_move_among<const N: usize>(names: [&str; N], script: &str) -> String {
     let home = tempfile::tempdir().unwrap();
-    let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
+    let shards = names.map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));
     lay_out(home.path(), "localhost", &shards.concat()).await;
     // The new shard's gateway starts again, so that it numbers its versions after the old one's.
     let start = r#"
