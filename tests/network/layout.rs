@@ -292,3 +292,15 @@ async fn accepting_the_deletion_of_a_trial_copy_leaves_the_live_file_in_restores
     assert!(!printed.contains("recorded the deletion"), "{printed}");
     assert_eq!(printed.matches("--accept-deletions --moved").count(), 2, "{printed}");
 }
+
+#[tokio::test]
+async fn a_move_to_a_third_shard_does_not_accept_the_deletion_of_a_trial_copy() {
+    let script = "
+        at new rm s3://lab/file
+        at third put file s3://lab/stays
+        at third audit s3://lab --accept-deletions --moved 2>&1 || echo the audit failed";
+    let printed = after_a_move_among(["old", "new", "third"], script).await;
+    assert!(!printed.contains("recorded the deletion"), "{printed}");
+    assert!(printed.contains("you deleted its last version at one shard"), "{printed}");
+    assert!(printed.ends_with("the audit failed"), "{printed}");
+}

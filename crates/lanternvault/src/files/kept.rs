@@ -42,9 +42,9 @@ pub(super) struct Own {
     pub(super) path: PathBuf,
     /// Whether it meant the file to go.
     pub(super) is_deleted: bool,
-    /// Whether it has not, but has deleted a later version at another shard. That may have been the
-    /// file itself, after a move, or only a stray copy.
-    pub(super) is_deleted_elsewhere: bool,
+    /// The other shard's tenant, if it has not but has deleted a later version there. That may have
+    /// been the file itself, after a move, or only a stray copy.
+    pub(super) deleted_elsewhere: Option<TenantId>,
     /// Whether it has never been compared with the bytes, so that its checksums are the gateway's word.
     pub(super) is_unchecked: bool,
     /// The versions of all its receipts.
@@ -91,12 +91,12 @@ impl Own {
     /// Whether its absence from this tenant's listing may be recorded as its deletion. A trial copy
     /// at another shard leaves the same receipts as a move, so only the lab can tell them apart.
     pub(super) fn may_go_with(&self, tenant: Option<&TenantId>, has_moved: bool) -> bool {
-        self.is_of(tenant) || (has_moved && self.is_deleted_elsewhere)
+        self.is_of(tenant) || (has_moved && self.deleted_elsewhere.as_ref() == tenant)
     }
 
     /// What is said of it when the gateway does not list it, given the usual advice.
     pub(super) fn explain_absence(&self, advice: &str) -> String {
-        match self.is_deleted_elsewhere {
+        match self.deleted_elsewhere.is_some() {
             true => format!("{advice}. Also, {DELETED_ELSEWHERE}"),
             false => advice.into(),
         }
@@ -220,7 +220,7 @@ impl Scan {
                         receipt,
                         path,
                         is_deleted,
-                        is_deleted_elsewhere: false,
+                        deleted_elsewhere: None,
                         is_unchecked,
                         versions,
                     },
@@ -243,11 +243,14 @@ impl Scan {
         let taken =
             Vec::from_iter(self.tenants.extract_if(.., |it, _| counts(it)).flat_map(|it| it.1));
         let deleted = taken.iter().filter(|(_, own)| own.is_deleted);
-        let deleted = deleted.map(|(file, own)| (name(file, own), own.version()));
+        let deleted =
+            deleted.map(|(file, own)| (name(file, own), (own.version(), tenant_of(&own.receipt))));
         let (last_deleted, mut all) = (deleted.into_grouping_map().max(), BTreeMap::new());
         for (file, mut own) in taken {
-            own.is_deleted_elsewhere = !own.is_deleted
-                && last_deleted.get(&name(&file, &own)).is_some_and(|it| *it > own.version());
+            own.deleted_elsewhere = last_deleted
+                .get(&name(&file, &own))
+                .filter(|(version, _)| !own.is_deleted && *version > own.version())
+                .map(|(_, tenant)| tenant.clone());
             if all.get(&file).is_none_or(|other| rank(other) < rank(&own)) {
                 all.insert(file, own);
             }

@@ -57,7 +57,7 @@ impl Latest {
                 ));
                 continue;
             }
-            if own.is_deleted_elsewhere {
+            if own.deleted_elsewhere.is_some() {
                 failures.push(anyhow!(
                     "{file} is left out, since {DELETED_ELSEWHERE}. If you still want the earlier \
                      one, `get` its receipt {}",
