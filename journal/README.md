@@ -441,9 +441,20 @@ These are fixed, or went with the code that had them:
 - [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
 - [Accepting the deletion of a trial copy drops the live file from restores](bug-trial-copy.md)
 - [Leads that were left after the last fixes](leads-after-the-fixes.md)
-- [A hold got 200 for a file that had ended meanwhile](bug-hold-on-a-file-that-had-ended.md)
+- [A hold got 200 for a file that the gateway had failed to keep](bug-hold-on-a-file-that-had-ended.md)
 - [The check after the last fix](check-after-the-fixes.md)
 - [The dashboard's test watched a page that never changes](bug-dashboard-test-watched-a-still-page.md)
 - [A node made its table before it recorded its disk's mount](bug-mount-recorded-after-the-table.md)
 - [Verifiers that were short of CPU never gave up on a node](bug-stalled-verifiers-never-give-up.md)
 - [`status` took 12 s while two verifiers hung](bug-status-slow-in-a-halt.md)
+- [A deleted file returned once the lost sector with its tombstone had ended](bug-doubt-ended-with-its-sector.md)
+- [An `rm` that was interrupted during `renew` was never recorded](bug-interrupted-rm-beside-renew.md)
+- [A rebuild dropped the sound files of a sector in `lost_sectors`](bug-listed-sector-lost-sound-files.md)
+- [A long price locked every lab out](bug-long-price-locked-every-lab-out.md)
+- [`--moved` accepted a deletion that was made at a third shard](bug-moved-took-a-third-shards-deletion.md)
+- [An old catalogue denied an acknowledged upload while it caught up](bug-old-catalogue-denied-an-upload.md)
+- [A second `put` of an edited file got 409](bug-rerun-of-put-met-its-own-completion.md)
+- [A stale gateway changed what a restore gave](bug-stale-gateway-overruled-the-receipts.md)
+- [Stalled verifiers gave up on a node that was in maintenance](bug-stalled-verifiers-timed-an-absent-node.md)
+- [Two stock clients take up a broken download wrongly](open-clients-resume-wrongly.md)
+- [A second loss in a listed sector can undo a later copy](open-copy-lost-after-its-sector.md)

@@ -97,3 +97,21 @@ Earlier, on efdfd516 and with `--seed 7811100`, 15 runs were made, and all held:
 ## Promises
 
 In the tester's own runs, 117 of the 193 promises held, 5 were broken (P21, P80, P82, P121 and P154), and 71 were not checked. "Held" often covers only part of a promise, and says nothing of known issues that these runs do not reach.
+
+## Later finds
+
+Three more independent testers, all models, worked for an hour on b08ed0a3, and found twelve bugs. One of them recorded about 29,000 requests under 140 faults, and judged that record and its own finds against every promise: 83 held, many only in part, 4 were broken, and 106 were not checked.
+Two more testers attacked the fixes, and found three faults in them, which are fixed too. What is left of these bugs breaks P27 and P75, which the promise list had as held. The project's own check was not repeated, apart from `blackout`, which now holds.
+
+| bug | state |
+|---|---|
+| [A rebuild dropped a listed sector's sound files](bug-listed-sector-lost-sound-files.md) | Fixed in part |
+| [A deleted file returned once a lost sector had ended](bug-doubt-ended-with-its-sector.md) | Fixed in part |
+| [An old catalogue denied an upload](bug-old-catalogue-denied-an-upload.md) | Fixed |
+| [A hold got 200 although its renewal failed, or 404 although it was charged](bug-hold-on-a-file-that-had-ended.md) | Both fixed |
+| [A stale gateway changed what a restore gives](bug-stale-gateway-overruled-the-receipts.md), in two ways | Both fixed |
+| [An interrupted `rm` was never recorded](bug-interrupted-rm-beside-renew.md) | Fixed |
+| [A second `put` got 409](bug-rerun-of-put-met-its-own-completion.md) | Fixed |
+| [A long price locked every lab out](bug-long-price-locked-every-lab-out.md) | Fixed |
+| [`mc mirror` took denied uploads for a success](bug-clients-mistake-a-refusal.md) | Fixed |
+| [Two clients resume a download wrongly](open-clients-resume-wrongly.md) | Open |

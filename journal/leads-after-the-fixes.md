@@ -32,3 +32,7 @@ These were reported on b08ed0a3, also by models.
 | `treasury replace-verifier` refused a newcomer of release 0.2 during an upgrade, with "cannot connect" | Seen once |
 | The guide's `rsync -a` keeps withdrawn marks in the backup. A restore that lacks an access key ignores that key's marks from release 0.1. `get OLD.receipt` can put a deleted file back among the receipts | By reading |
 | `Drawer::keep` prefers a dead sealed receipt to a masked one for a duplicate lane, and a fixity report does not say that the gateway was read-only | By reading |
+| A gateway says only once that a file ended while renewal was switched on, so a retry gets 200. boto3 retries a hold's 500, and may then show only a 404 | By reading the later fixes, as are the next three rows |
+| A second `put` of unchanged bytes that meets `NoSuchUpload` may pay for the file twice | By reading |
+| A disk that hangs while a node records its mount would keep the other disks from attaching | By reading `attach.rs` |
+| If no verifier gives its height in a command's first 3 s, that command has no floor | By reading `floor.rs` |

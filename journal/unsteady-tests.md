@@ -41,3 +41,4 @@ We did it after each failure had been reproduced under the old load. The tests k
 
 **Failures that we saw under imitated stalls, and did not explain.** With 60% taken in bursts of 150 ms and three networks on four cores, the ledger stopped at height 50 in `verifiers_whose_links_fill_up_fault_nobody` and in `late_replayed_and_borrowed_proofs…`.
 During the host's own stall, `a_dry_run_names_what_put_then_sends_and_changes_nothing` failed because its proofs were out of date.
+With three networks on three cores, `put_sends_a_part_again_that_has_rotted_at_the_gateway` waited 240 s in its setup for a part to be saved. With cores to itself it takes 24 s.
