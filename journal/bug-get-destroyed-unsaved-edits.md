@@ -4,7 +4,7 @@
 
 **The cause.** The guard was the wrong way round. It spared a file only if it had the bytes of the lab's receipt, and that is the one copy that can be fetched again.
 
-**The fix.** `Goal` in `files/goal.rs` decides for all three forms of `get`. A version that the lab has not accepted replaces no file. A file that the user did not name is replaced only if one of the lab's receipts for that name is for its bytes. The file's stamp is taken before it is judged, and again just before the rename, since a download can take hours.
+**The fix.** `Goal` in `lab/src/goal.rs` decides for all three forms of `get`. A version that the lab has not accepted replaces no file. A file that the user did not name is replaced only if one of the lab's receipts for that name is for its bytes. The file's stamp is taken before it is judged, and again just before the rename, since a download can take hours.
 
 | option | why not, or why |
 |---|---|

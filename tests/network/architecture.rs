@@ -1,6 +1,6 @@
 //! The code is held to what `docs/design/architecture.md` says of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -33,6 +33,25 @@ fn each_crate_imports_only_from_the_rows_below_it_and_no_tool() {
             let is_below = rows.get(import.as_str()).is_none_or(|theirs| theirs > row);
             assert!(is_below && !is_tool, "{name} imports {import}");
         }
+    }
+}
+
+/// The crates of this repository that `name` imports, directly or through others.
+fn all_imports(name: &str) -> BTreeSet<String> {
+    let manifest: toml::Table = toml::from_str(&text(format!("crates/{name}/Cargo.toml"))).unwrap();
+    let imports = manifest["dependencies"].as_table().unwrap().keys();
+    let ours = imports.filter(|import| root().join("crates").join(import).exists());
+    ours.flat_map(|import| all_imports(import).into_iter().chain([import.clone()])).collect()
+}
+
+#[test]
+fn the_commands_of_a_lab_import_no_server() {
+    let roles = ["gateway", "node", "verifier", "dashboard"];
+    let their_layers = ["s3", "objects", "archive", "catalogue", "consensus", "ledger"];
+    let imports = all_imports("lab");
+    assert!(imports.contains("net"), "the search stops short: {imports:?}");
+    for server in roles.into_iter().chain(their_layers) {
+        assert!(!imports.contains(server), "lab imports {server}");
     }
 }
 

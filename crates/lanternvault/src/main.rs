@@ -2,13 +2,9 @@
 
 mod calibrate;
 mod devnet;
-mod files;
 mod ledger;
-mod options;
-mod output;
 mod roles;
 mod setup;
-mod values;
 
 use std::iter;
 use std::path::PathBuf;
@@ -19,6 +15,7 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::generate;
+use lab::{options, output, values};
 use protocol::Release;
 
 use crate::output::Output;
@@ -50,34 +47,34 @@ enum Command {
     Layout(devnet::Layout),
 
     /// Save a file or a folder, and check each receipt.
-    Put(files::Put),
+    Put(lab::Put),
     /// Fetch a file or a folder, and check it against its receipts.
-    Get(files::Get),
+    Get(lab::Get),
     /// Tell what `put` would cost, and whether the credit covers it.
-    Quote(files::AskQuote),
+    Quote(lab::AskQuote),
     /// List buckets, folders and files.
-    Ls(files::List),
+    Ls(lab::List),
     /// Delete a file or a folder. That hides it and ends its renewal, but destroys nothing.
-    Rm(files::Remove),
+    Rm(lab::Remove),
     /// Fetch a file's receipt.
-    Receipt(files::FetchReceipt),
+    Receipt(lab::FetchReceipt),
     /// Collect and check the receipts of files that another tool saved, without downloading them.
-    Receipts(files::Collect),
+    Receipts(lab::Collect),
     /// Check a receipt, a keyless receipt or a fixity report's certificates, offline.
-    Verify(files::Verify),
+    Verify(lab::Verify),
     /// Write a fixity report, as HTML and JSON, that rests on the network's key.
-    Audit(files::Audit),
+    Audit(lab::Audit),
     /// Show or switch whether a bucket's files are renewed from your credit, or renew them now.
-    Renewal(files::SetRenewal),
+    Renewal(lab::SetRenewal),
     /// Save files again for a whole term, or renew their sectors with a key of your own.
-    Renew(files::Renew),
+    Renew(lab::Renew),
     /// Show who wrote, deleted and read what, oldest first.
-    Log(files::ShowLog),
+    Log(lab::ShowLog),
     /// Issue, list and revoke your lab's keys for collaborators and instruments.
     #[command(subcommand)]
-    AccessKey(files::AccessKeys),
+    AccessKey(lab::AccessKeys),
     /// Show what each bucket was charged in a month, as a table or as CSV.
-    Statement(files::ShowStatement),
+    Statement(lab::ShowStatement),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),

@@ -12,6 +12,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod access_record;
 mod bill;
 mod issued;
 mod price;
@@ -27,6 +28,7 @@ use metadata::charges::Month;
 use protocol::Credits;
 use serde::{Deserialize, Serialize};
 
+pub use access_record::AccessRecord;
 pub use bill::{Bill, BucketBill, MonthlyBill};
 pub use issued::KeyInfo;
 pub use price::{Amount, Currency, Price};

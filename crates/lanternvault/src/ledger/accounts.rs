@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use daemon::words::{date, span};
+use lab::warn_if_credit_is_short;
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Credits, PublicKey, Quote};
 use serde_json::json;
 
 use super::act;
-use crate::files::warn_if_credit_is_short;
 use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
 use crate::output::{Output, count, size};
 use crate::values;

@@ -12,7 +12,6 @@ mod retention;
 use std::collections::HashMap;
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
-use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
@@ -25,7 +24,7 @@ use futures::{Stream, StreamExt, stream};
 use jiff::Timestamp;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
+pub use tenants::AccessRecord;
 use tokio::time::timeout;
 
 const DEFAULT_MAX_BYTES: u64 = 4 << 30;
@@ -34,40 +33,6 @@ const FILE_SPAN_S: i64 = 3600;
 const FILE_BYTES: u64 = 4 << 20;
 /// A request goes ahead without its line, rather than wait longer for a disk that is in trouble.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// One line of a tenant's access log.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccessRecord {
-    /// When the request arrived.
-    pub time: Timestamp,
-    /// The `x-amz-request-id` of its answer.
-    pub request_id: String,
-    /// The access key that signed it, unless it was anonymous.
-    pub key_id: Option<String>,
-    /// Where its connection came from.
-    pub address: IpAddr,
-    /// S3's name for it, such as `GetObject`.
-    pub operation: String,
-    /// The bucket that it named.
-    pub bucket: Option<String>,
-    /// The key that it named. A batch delete has a further line for each of its keys.
-    pub key: Option<String>,
-    /// The version that it read or made.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub version_id: Option<String>,
-    /// What a copy was made from, as `bucket/key`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub source: Option<String>,
-    /// The bytes that were served, if not the whole file.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub range: Option<String>,
-    /// The access key that it issued or revoked.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub target_key_id: Option<String>,
-    /// The HTTP status. A request that changes something is first logged without one, since the
-    /// change can take effect even if the client hangs up or the gateway dies.
-    pub status: Option<u16>,
-}
 
 /// Anonymous requests have files, room and a queue of their own, so that a flood of them can neither
 /// delay nor push out the lines of signed ones.

@@ -59,7 +59,7 @@ const STALE: &str = "the gateway is read-only or lacks part of its catalogue, so
                      answers may be out of date: `put` the files again once it has recovered";
 
 #[derive(Args)]
-pub(crate) struct Put {
+pub struct Put {
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -106,7 +106,7 @@ struct Sealed {
 }
 
 impl Put {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let TransferOptions { endpoint, trust, drawer } = &self.options;
         let (s3, network) = (endpoint.connect()?, trust.key()?);
         let drawer =

@@ -8,9 +8,9 @@ use jiff::Timestamp;
 use protocol::Credits;
 
 use super::report::{Finding, Renewal};
-use crate::files::Place;
-use crate::files::dates::timestamp;
-use crate::files::renewal::warn_if_overdue;
+use crate::Place;
+use crate::dates::timestamp;
+use crate::renewal::warn_if_overdue;
 
 /// Whatever the gateway does not tell is left unknown, and the report says so.
 pub(super) struct Terms {

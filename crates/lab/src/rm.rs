@@ -23,7 +23,7 @@ use crate::output::{Output, note};
 const DELETIONS_AT_ONCE: usize = 128;
 
 #[derive(Args)]
-pub(crate) struct Remove {
+pub struct Remove {
     /// A file, or with -r a folder.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Place,
@@ -42,7 +42,7 @@ pub(crate) struct Remove {
 }
 
 impl Remove {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         // Audits must be able to tell the lab's own deletions from anyone else's.
         let drawer = self.trust.key().ok().map(|it| self.drawer.open_own(it)).transpose()?;

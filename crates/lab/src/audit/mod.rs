@@ -20,7 +20,7 @@ use crate::options::{Endpoint, NetworkFile, write_json, write_text};
 use crate::output::{Output, count, note, one_line};
 
 #[derive(Args)]
-pub(crate) struct Audit {
+pub struct Audit {
     /// A file or a folder.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Place,
@@ -63,7 +63,7 @@ pub(crate) struct Audit {
 }
 
 impl Audit {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
         let reading = match (self.read, self.quick) {
             (true, _) => Reading::All,

@@ -34,7 +34,7 @@ use crate::values;
 const DOWNLOADS_AT_ONCE: usize = 16;
 
 #[derive(Args)]
-pub(crate) struct Get {
+pub struct Get {
     /// A file or a folder at a gateway; or a receipt or a folder of receipts, to read straight from
     /// the nodes.
     #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT|RECEIPTS/BUCKET")]
@@ -69,7 +69,7 @@ pub(crate) struct Get {
 }
 
 impl Get {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         match &self.from {
             Source::Gateway(place) => self.through_gateway(place, out).await,
             Source::Receipt(file) => self.straight_from_nodes(file, out).await,

@@ -31,7 +31,7 @@ impl Attributes {
     }
 
     pub(super) fn in_receipt(receipt: &Receipt) -> Self {
-        let headers = gateway::saved_headers(&receipt.claim.entry.label);
+        let headers = metadata::saved_headers(&receipt.claim.entry.label);
         let find = |name| headers.iter().find(|it| it.0 == name).map(|it| it.1.as_str());
         Self { modified: find(MTIME).and_then(parse_time), mode: find(MODE).and_then(parse_mode) }
     }

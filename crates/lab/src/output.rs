@@ -4,26 +4,26 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
-pub(crate) use daemon::words::{count, size};
+pub use daemon::words::{count, size};
 use serde::Serialize;
 
 /// How the user wants results.
 #[derive(Clone, Copy)]
-pub(crate) struct Output {
+pub struct Output {
     json: bool,
 }
 
 impl Output {
-    pub(crate) fn new(json: bool) -> Self {
+    pub fn new(json: bool) -> Self {
         Self { json }
     }
 
-    pub(crate) fn is_json(self) -> bool {
+    pub fn is_json(self) -> bool {
         self.json
     }
 
     /// Prints one result. A reader that has seen enough, like `head`, is no reason to stop working.
-    pub(crate) fn show(self, value: impl Serialize, words: impl Display) -> Result<()> {
+    pub fn show(self, value: impl Serialize, words: impl Display) -> Result<()> {
         let text = if self.json { serde_json::to_string(&value)? } else { words.to_string() };
         match writeln!(io::stdout(), "{text}") {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -33,12 +33,12 @@ impl Output {
 }
 
 /// Tells the user what is going on.
-pub(crate) fn note(words: impl Display) {
+pub fn note(words: impl Display) {
     _ = writeln!(io::stderr(), "{words}");
 }
 
 /// An error with its causes, leaving out those that it already quotes.
-pub(crate) fn one_line(error: &anyhow::Error) -> String {
+pub fn one_line(error: &anyhow::Error) -> String {
     let mut line = error.to_string();
     for cause in error.chain().skip(1).map(ToString::to_string) {
         if !line.contains(&cause) {

@@ -9,31 +9,31 @@ type Parsed<T> = Result<T, &'static str>;
 
 const MISTYPED: &str = "it is mistyped, so copy it again";
 
-pub(crate) fn public_key(text: &str) -> Parsed<PublicKey> {
+pub fn public_key(text: &str) -> Parsed<PublicKey> {
     let key = text.parse().map_err(|_| "give the 64 hex digits that `key show` prints")?;
     Some(key).filter(PublicKey::is_well_formed).ok_or(MISTYPED)
 }
 
-pub(crate) fn network_key(text: &str) -> Parsed<NetworkKey> {
+pub fn network_key(text: &str) -> Parsed<NetworkKey> {
     let key = text.parse().map_err(|_| "give the 192 hex digits that the ceremony printed")?;
     Some(key).filter(NetworkKey::is_well_formed).ok_or(MISTYPED)
 }
 
-pub(crate) fn address(text: &str) -> Parsed<String> {
+pub fn address(text: &str) -> Parsed<String> {
     daemon::is_dialable(text).then(|| text.into()).ok_or("write it as HOST:PORT")
 }
 
-pub(crate) fn peer(text: &str) -> Parsed<Peer> {
+pub fn peer(text: &str) -> Parsed<Peer> {
     let (key, at) = text.split_once('@').ok_or("write it as KEY@HOST:PORT")?;
     Ok(Peer { key: public_key(key)?, address: address(at)? })
 }
 
-pub(crate) fn size_bytes(text: &str) -> Parsed<u64> {
+pub fn size_bytes(text: &str) -> Parsed<u64> {
     let size = text.parse::<ByteSize>().ok().filter(|_| text.ends_with(char::is_alphabetic));
     size.map(|size| size.as_u64()).ok_or("write it with its unit, as in 4TB or 500GB")
 }
 
-pub(crate) fn duration(text: &str) -> Parsed<Duration> {
+pub fn duration(text: &str) -> Parsed<Duration> {
     let days_of_24_hours = jiff::SpanRelativeTo::days_are_24_hours();
     let time = text.parse::<jiff::Span>().and_then(|span| span.to_duration(days_of_24_hours));
     let time = time.ok().filter(|time| time.as_millis() > 0);

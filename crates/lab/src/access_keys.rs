@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
 use client::s3::{Credentials, Method, S3Error};
-use gateway::{Access, KeyInfo, Scope, Secret};
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
+use tenants::{Access, KeyInfo, Scope, Secret};
 
 use super::Place;
 use super::keyless::printable;
@@ -16,7 +16,7 @@ use crate::output::{Output, note};
 use crate::values;
 
 #[derive(Subcommand)]
-pub(crate) enum AccessKeys {
+pub enum AccessKeys {
     /// Print a new key for a folder or a bucket, which works until a date.
     Issue(Issue),
     /// List your lab's keys and their limits.
@@ -33,7 +33,7 @@ pub(crate) enum AccessKeys {
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("reach").required(true), group = ArgGroup::new("end").required(true))]
-pub(crate) struct Issue {
+pub struct Issue {
     /// The only bucket, or folder, that it reaches.
     #[arg(value_name = "s3://BUCKET/PREFIX", group = "reach")]
     place: Option<Place>,
@@ -63,7 +63,7 @@ pub(crate) struct Issue {
 }
 
 impl AccessKeys {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         match self {
             Self::Issue(issue) => issue.run(out).await,
             Self::List(endpoint) => {

@@ -25,16 +25,16 @@ use super::restore::Latest;
 use super::retry::despite_refusals;
 use super::transfer::accept;
 use super::upkeep::Upkeep;
-use crate::ledger::explain;
 use crate::options::{Endpoint, Signer, check_complete};
 use crate::output::{Output, count, note, one_line};
+use crate::rejection::explain;
 
 const REQUESTS_AT_ONCE: usize = 16;
 /// Each waits for an append, which many small files can share.
 const COPIES_AT_ONCE: usize = 256;
 
 #[derive(Args)]
-pub(crate) struct Renew {
+pub struct Renew {
     /// A file or a folder at a gateway, or a receipt, or a folder of receipts.
     #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT|RECEIPTS/BUCKET")]
     files: Source,
@@ -88,7 +88,7 @@ struct Term {
 }
 
 impl Renew {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         match (&self.files, self.term.days.or(self.term.until)) {
             (_, Some(_)) => self.on_the_ledger(out).await,
             (Source::Gateway(place), None) => self.at_the_gateway(place, out).await,

@@ -18,16 +18,16 @@ use tokio::time::timeout;
 
 use super::report::{Finding, Operator, Report};
 use super::terms::Terms;
-use crate::files::Place;
-use crate::files::contents::{check_same, read_and_check};
-use crate::files::dates::timestamp;
-use crate::files::drawer::{Hashed, MISSING, OwnDrawer};
-use crate::files::hidden::note_hidden_by_others;
-use crate::files::kept::Own;
-use crate::files::keyless::{Certificates, FileProof};
-use crate::files::receipt::fetch_checked;
+use crate::Place;
+use crate::contents::{check_same, read_and_check};
+use crate::dates::timestamp;
+use crate::drawer::{Hashed, MISSING, OwnDrawer};
+use crate::hidden::note_hidden_by_others;
+use crate::kept::Own;
+use crate::keyless::{Certificates, FileProof};
 use crate::options::{ASK_TIMEOUT, check_complete};
 use crate::output::{note, one_line};
+use crate::receipt::fetch_checked;
 
 const REQUESTS_AT_ONCE: usize = 16;
 

@@ -4,16 +4,16 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use client::s3::{Method, S3Error};
 use daemon::words::{grouped, signed};
-use gateway::{Bill, MonthlyBill};
 use itertools::Itertools;
 use metadata::charges::Period;
+use tenants::{Bill, MonthlyBill};
 
 use super::keyless::printable;
 use crate::options::{Endpoint, warn_if_out_of_date};
 use crate::output::{Output, count, note, size};
 
 #[derive(Args)]
-pub(crate) struct ShowStatement {
+pub struct ShowStatement {
     /// A month in UTC such as 2030-01, a year such as 2030, or `all` [default: this month so far]
     period: Option<Period>,
     /// Print CSV for a spreadsheet, with a row for each month and bucket.
@@ -24,7 +24,7 @@ pub(crate) struct ShowStatement {
 }
 
 impl ShowStatement {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         ensure!(!(self.csv && out.is_json()), "pass --csv or --json, and not both");
         let s3 = self.endpoint.connect()?;
         let period = self.period.map(|it| it.to_string()).unwrap_or_default();

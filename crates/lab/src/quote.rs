@@ -24,7 +24,7 @@ use crate::options::{Endpoint, NetworkFile};
 use crate::output::{Output, count, note, size};
 
 #[derive(Args)]
-pub(crate) struct AskQuote {
+pub struct AskQuote {
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -34,7 +34,7 @@ pub(crate) struct AskQuote {
 }
 
 impl AskQuote {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
         first_answer(async || s3.account().await).await?;

@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use super::page::day;
 use super::report::{Finding, Renewal};
-use crate::files::Place;
-use crate::files::dates::timestamp;
+use crate::Place;
+use crate::dates::timestamp;
 
 #[derive(Serialize)]
 pub(super) struct Lock {

@@ -45,7 +45,7 @@ const OVERWRITTEN: &str = "the gateway shows a version that may have other bytes
     take the gateway's word";
 
 #[derive(Args)]
-pub(crate) struct Collect {
+pub struct Collect {
     /// A file, a folder or a whole bucket.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Place,
@@ -109,7 +109,7 @@ struct Totals {
 }
 
 impl Collect {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let (s3, place) = (self.options.endpoint.connect()?, &self.place);
         let Walked { files: copies, mut failures, .. } = match &self.data {
             Some(path) => Selection::copies_of(place, path, &self.exclude)?,

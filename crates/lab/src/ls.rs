@@ -13,7 +13,7 @@ use crate::options::{Endpoint, warn_if_out_of_date};
 use crate::output::{Output, size};
 
 #[derive(Args)]
-pub(crate) struct List {
+pub struct List {
     /// A folder or a file. With none, it lists the buckets.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Option<Place>,
@@ -25,7 +25,7 @@ pub(crate) struct List {
 }
 
 impl List {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
         let shown = self.show(&s3, out).await;
         warn_if_out_of_date(&s3);

@@ -8,8 +8,8 @@ use protocol::{Checksum, Form, Genesis, NetworkKey, PublicKey, SectorId, Sha256,
 use serde::Serialize;
 
 use super::locks::{HiddenLock, Lock};
-use crate::files::Place;
-use crate::files::keyless::{Certificates, FileProof};
+use crate::Place;
+use crate::keyless::{Certificates, FileProof};
 
 #[derive(Serialize)]
 pub(super) struct Report {

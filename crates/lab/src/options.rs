@@ -17,89 +17,89 @@ use crate::output::note;
 use crate::values;
 
 /// How long a person is kept waiting for an answer that the ledger already has.
-pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(20);
+pub const ASK_TIMEOUT: Duration = Duration::from_secs(20);
 
 const OR_ENV: &str = "or `source` a devnet's env file";
 
 /// Which network.
 #[derive(Args)]
-pub(crate) struct NetworkFile {
+pub struct NetworkFile {
     /// The network's genesis.
     #[arg(long, env = "LANTERNVAULT_NETWORK", value_name = "FILE")]
     network: Option<PathBuf>,
 }
 
 impl NetworkFile {
-    pub(crate) fn path(&self) -> Result<&Path> {
+    pub fn path(&self) -> Result<&Path> {
         let Some(path) = &self.network else {
             bail!("no network is named: pass --network with its genesis file, {OR_ENV}");
         };
         Ok(path)
     }
 
-    pub(crate) fn genesis(&self) -> Result<Genesis> {
+    pub fn genesis(&self) -> Result<Genesis> {
         Ok(daemon::read_genesis(self.path()?)?)
     }
 
     /// The network, for questions that anyone may ask.
-    pub(crate) fn visit(&self) -> Result<Network> {
+    pub fn visit(&self) -> Result<Network> {
         open_network(self.path()?, &SecretKey::generate())
     }
 }
 
 /// How every command reaches the verifiers.
-pub(crate) fn open_network(genesis_file: &Path, key: &SecretKey) -> Result<Network> {
+pub fn open_network(genesis_file: &Path, key: &SecretKey) -> Result<Network> {
     Ok(Network::open(genesis_file, key)?.without_going_back())
 }
 
 /// What receipts are checked against.
 #[derive(Args)]
-pub(crate) struct Trust {
+pub struct Trust {
     #[command(flatten)]
-    pub(crate) file: NetworkFile,
+    pub file: NetworkFile,
     /// The network's public key, which is all that a check needs. It overrides the genesis.
     #[arg(long, value_name = "HEX", value_parser = values::network_key)]
     network_key: Option<NetworkKey>,
 }
 
 impl Trust {
-    pub(crate) fn key(&self) -> Result<NetworkKey> {
+    pub fn key(&self) -> Result<NetworkKey> {
         self.network_key.map_or_else(|| Ok(self.file.genesis()?.key), Ok)
     }
 
     /// The network, if a genesis is named and has the key that is trusted.
-    pub(crate) fn visit(&self) -> Result<Option<Network>> {
+    pub fn visit(&self) -> Result<Option<Network>> {
         let is_named = self.file.network.is_some() && self.file.genesis()?.key == self.key()?;
         is_named.then(|| self.file.visit()).transpose()
     }
 
-    pub(crate) fn checker(&self) -> Result<Checker> {
+    pub fn checker(&self) -> Result<Checker> {
         self.key().map(Checker::new)
     }
 }
 
 /// Who signs, on which network.
 #[derive(Args)]
-pub(crate) struct Signer {
+pub struct Signer {
     #[command(flatten)]
-    pub(crate) file: NetworkFile,
+    pub file: NetworkFile,
     /// The key file of whoever signs and pays.
     #[arg(long, env = "LANTERNVAULT_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
 }
 
 impl Signer {
-    pub(crate) fn has_key(&self) -> bool {
+    pub fn has_key(&self) -> bool {
         self.key.is_some()
     }
 
-    pub(crate) fn connect(&self) -> Result<Network> {
+    pub fn connect(&self) -> Result<Network> {
         let key = self.key()?;
         open_network(self.file.path()?, &key)
     }
 
     /// Connects to the network that a configuration names. An option may name no other.
-    pub(crate) fn connect_to(&self, network_file: &Path) -> Result<Network> {
+    pub fn connect_to(&self, network_file: &Path) -> Result<Network> {
         let network = open_network(network_file, &self.key()?)?;
         ensure!(
             self.file.network.is_none() || self.file.genesis()?.key == network.genesis().key,
@@ -118,21 +118,21 @@ impl Signer {
 
 /// Which gateway. The secret has no option, since others can see a command line.
 #[derive(Args)]
-pub(crate) struct Endpoint {
+pub struct Endpoint {
     /// The gateway. AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set too.
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
     endpoint_url: Option<String>,
 }
 
 impl Endpoint {
-    pub(crate) fn url(&self) -> Result<&str> {
+    pub fn url(&self) -> Result<&str> {
         let Some(url) = &self.endpoint_url else {
             bail!("no gateway is named: pass --endpoint-url, {OR_ENV}");
         };
         Ok(url)
     }
 
-    pub(crate) fn connect(&self) -> Result<S3> {
+    pub fn connect(&self) -> Result<S3> {
         let url = self.url()?;
         let Some(credentials) = Credentials::from_env() else {
             bail!("no access key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, {OR_ENV}");
@@ -142,7 +142,7 @@ impl Endpoint {
 }
 
 /// A built-in profile by its name, or any other from a TOML file.
-pub(crate) fn find_profile(name: &str) -> Result<Profile> {
+pub fn find_profile(name: &str) -> Result<Profile> {
     let profile = match Profile::named(name) {
         Some(profile) => profile,
         None if Path::new(name).exists() => daemon::read_config(Path::new(name))?,
@@ -152,14 +152,14 @@ pub(crate) fn find_profile(name: &str) -> Result<Profile> {
     Ok(profile)
 }
 
-pub(crate) fn warn_if_insecure(profile: &Profile) {
+pub fn warn_if_insecure(profile: &Profile) {
     if profile.insecure {
         let name = &profile.name;
         note(format_args!("warning: the profile `{name}` is INSECURE; use it only for tests"));
     }
 }
 
-pub(crate) fn warn_if_out_of_date(s3: &S3) {
+pub fn warn_if_out_of_date(s3: &S3) {
     if s3.saw_read_only() {
         note("warning: the gateway is in read-only mode, so its answers may be out of date");
     }
@@ -169,7 +169,7 @@ pub(crate) fn warn_if_out_of_date(s3: &S3) {
 }
 
 /// Fails if the gateway has said that its catalogue is incomplete.
-pub(crate) fn check_complete(s3: &S3) -> Result<()> {
+pub fn check_complete(s3: &S3) -> Result<()> {
     anyhow::ensure!(
         !s3.saw_incomplete(),
         "the gateway could not read some sectors when it rebuilt its catalogue, so files may be \
@@ -178,7 +178,7 @@ pub(crate) fn check_complete(s3: &S3) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let json =
         fs::read(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
     let wrong =
@@ -186,11 +186,11 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<
     Ok(serde_json::from_slice(&json).map_err(wrong)?)
 }
 
-pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
 }
 
-pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
+pub fn write_text(path: &Path, text: &str) -> Result<()> {
     check_replaceable(path)?;
     let written = daemon::write_atomically(path, text.as_bytes());
     written.map_err(|error| unwritable(path, &error))
@@ -198,7 +198,7 @@ pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
 
 /// Files are written beside their place and then renamed, which would destroy a device or a pipe,
 /// or a link such as `/dev/stdout`.
-pub(crate) fn check_replaceable(path: &Path) -> Result<()> {
+pub fn check_replaceable(path: &Path) -> Result<()> {
     let is_special = path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
     ensure!(
         !is_special && !path.read_link().is_ok_and(|target| target.starts_with("/proc")),
@@ -209,7 +209,7 @@ pub(crate) fn check_replaceable(path: &Path) -> Result<()> {
 }
 
 /// The error's own words would name a temporary file.
-pub(crate) fn unwritable(path: &Path, error: &io::Error) -> anyhow::Error {
+pub fn unwritable(path: &Path, error: &io::Error) -> anyhow::Error {
     let (path, why) = (path.display(), error.kind());
     anyhow!("cannot write {path}: {why}; check that its folder exists and can be written to")
 }

@@ -24,7 +24,7 @@ use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json
 use crate::output::{Output, count, note, one_line, size};
 
 #[derive(Args)]
-pub(crate) struct FetchReceipt {
+pub struct FetchReceipt {
     /// The file.
     #[arg(value_name = "s3://BUCKET/KEY")]
     file: Place,
@@ -47,7 +47,7 @@ pub(crate) struct FetchReceipt {
 }
 
 impl FetchReceipt {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
         let checker = self.trust.checker()?;
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
@@ -78,7 +78,7 @@ impl FetchReceipt {
 }
 
 #[derive(Args)]
-pub(crate) struct Verify {
+pub struct Verify {
     /// The receipt, or a fixity report's JSON.
     file: PathBuf,
     /// Check too that the receipt is for exactly these bytes.
@@ -106,7 +106,7 @@ struct Kind {
 }
 
 impl Verify {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let checked = match read_json(&self.file, "a receipt") {
             Ok(Kind { files: Some(_) }) => self.check_keyless().await,
             _ => self.check().await,

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::report::{Finding, Report};
-use crate::files::keyless::LIMITS;
+use crate::keyless::LIMITS;
 use crate::output::{count, size};
 
 const STYLE: &str = "

@@ -12,7 +12,7 @@ use crate::options::Endpoint;
 use crate::output::{Output, count, note};
 
 #[derive(Args)]
-pub(crate) struct SetRenewal {
+pub struct SetRenewal {
     /// A whole bucket.
     #[arg(value_name = "s3://BUCKET")]
     place: Place,
@@ -33,7 +33,7 @@ enum Change {
 }
 
 impl SetRenewal {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         let bucket = &place.bucket;
         ensure!(place.key.is_empty(), "renewal is for a whole bucket: name s3://{bucket}");
@@ -70,7 +70,7 @@ pub(crate) fn warn_if_overdue(outlook: &Outlook) {
 }
 
 /// The gateway's own credit may be what is short.
-pub(crate) fn warn_if_credit_is_short(outlook: &Outlook) {
+pub fn warn_if_credit_is_short(outlook: &Outlook) {
     warn_if_overdue(outlook);
     if let Some(limit) = outlook.limit.filter(|limit| limit.shortfall > Credits::ZERO) {
         note(format_args!(

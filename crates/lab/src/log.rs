@@ -6,15 +6,15 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::TryStreamExt;
-use gateway::AccessRecord;
 use jiff::{SignedDuration, Timestamp};
+use tenants::AccessRecord;
 
 use super::Place;
 use crate::options::Endpoint;
 use crate::output::Output;
 
 #[derive(Args)]
-pub(crate) struct ShowLog {
+pub struct ShowLog {
     /// Only the requests for this bucket, folder or file.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Option<Place>,
@@ -29,7 +29,7 @@ pub(crate) struct ShowLog {
 }
 
 impl ShowLog {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub async fn run(self, out: Output) -> Result<()> {
         let since = Timestamp::now() - SignedDuration::from_hours(24 * i64::from(self.days));
         let mut chunks = pin!(self.endpoint.connect()?.access_log(since).await?);
         let (mut unread, mut requests) = (Vec::new(), BTreeMap::new());
