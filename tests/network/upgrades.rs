@@ -1,4 +1,4 @@
-//! Networks that releases 0.1 and 0.2 wrote and were killed on open under this one, with nothing changed.
+//! Networks that earlier releases wrote and were killed on open under this one, with nothing changed.
 //!
 //! Each archive in `tests/stored` has masked tails, a repair under way and an unfinished upload.
 //! Beside the network it holds every file and receipt, and what that release's ledger said at the
@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use client::s3::{Credentials, S3};
 use futures::future::join_all;
 use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::report::{NodeStatus, Standing, Status, Verdict};
@@ -16,6 +17,8 @@ use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Stored, random_bytes, wait_for, w
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
+
+use crate::s3::assert_refused;
 
 /// Under rules 9, with SQLite, and once restored from a backup.
 const RESTORED: &str = "rules-9-restored.tar.xz";
@@ -182,13 +185,15 @@ async fn a_killed_devnet_of_the_previous_release_opens_and_its_records_rebuild_a
     assert_same_files(rig).await;
 }
 
-async fn open_release_0_2(archive: &str) {
+/// `assert_more` checks what only this archive has, both before and after a rebuild.
+async fn open_release_0_2(archive: &str, assert_more: impl AsyncFn(&Rig)) {
     let (stored, expected) = unpack(archive);
     let rig = &stored.rig;
     let assert_held = async || {
         let hold = ["s3api", "get-object-legal-hold", "--bucket=vault", "--key=held"];
         assert_eq!(rig.aws(hold).await.json::<Value>()["LegalHold"]["Status"], "ON");
         assert_eq!(rig.s3().get("vault", "held").await.unwrap(), b"held");
+        assert_more(rig).await;
     };
     rig.start_again().await;
     assert_carries_on(rig, &expected).await;
@@ -202,12 +207,38 @@ async fn open_release_0_2(archive: &str) {
 
 #[tokio::test]
 async fn a_killed_devnet_of_release_0_2_opens_with_sqlite() {
-    open_release_0_2("rules-10.tar.xz").await;
+    open_release_0_2("rules-10.tar.xz", async |_| ()).await;
 }
 
 #[tokio::test]
 async fn a_killed_devnet_of_release_0_2_opens_with_postgres() {
-    open_release_0_2("rules-10-postgres.tar.xz").await;
+    open_release_0_2("rules-10-postgres.tar.xz", async |_| ()).await;
+}
+
+/// A limited key has the rights that it had, and neither a revoked key nor a deleted bucket is back.
+async fn assert_same_access(rig: &Rig) {
+    let keys: Value = serde_json::from_slice(&fs::read(rig.path("keys.json")).unwrap()).unwrap();
+    let [reader, revoked] = ["reader", "revoked"].map(|name| {
+        let field = |field: &str| keys[name][field].as_str().unwrap();
+        let key = Credentials::new(field("access_key_id"), field("secret_access_key"));
+        S3::new(&rig.s3_endpoint(0), key).unwrap()
+    });
+    let small = fs::read(rig.path("files/small")).unwrap();
+    assert_eq!(reader.get(BUCKET, "small").await.unwrap(), small);
+    assert_refused(reader.put(BUCKET, "small", random_bytes(1)).await, (403, "AccessDenied"));
+    assert_refused(reader.get("vault", "held").await, (403, "AccessDenied"));
+    assert_refused(revoked.get(BUCKET, "small").await, (403, "InvalidAccessKeyId"));
+    assert_refused(rig.s3().list("gone", "").await, (404, "NoSuchBucket"));
+}
+
+#[tokio::test]
+async fn a_killed_devnet_of_release_0_2_1_opens_with_sqlite() {
+    open_release_0_2("rules-11.tar.xz", assert_same_access).await;
+}
+
+#[tokio::test]
+async fn a_killed_devnet_of_release_0_2_1_opens_with_postgres() {
+    open_release_0_2("rules-11-postgres.tar.xz", assert_same_access).await;
 }
 
 #[tokio::test]
@@ -353,16 +384,22 @@ async fn verifiers_under_rules_8_that_are_killed_during_the_migration_lose_nothi
 
 #[tokio::test]
 async fn what_the_previous_release_signed_for_a_lab_passes_its_check_offline() {
+    for folder in ["signed-0.1", "signed-0.2.1"] {
+        assert_passes_offline(&stored(folder)).await;
+    }
+}
+
+async fn assert_passes_offline(folder: &Path) {
     let verify = async |file: &str, data: Option<&Path>| {
         let mut command = tokio::process::Command::new(rig::binary());
-        command.current_dir(stored("signed-0.1")).args(["verify", "--network=network.json", file]);
+        command.current_dir(folder).args(["verify", "--network=network.json", file]);
         Ran::of(command.args(data.iter().flat_map(|data| [Path::new("--data"), data]))).await.ok()
     };
     let data = tempfile::NamedTempFile::new().unwrap();
     fs::write(&data, b"golden\n".repeat(3000)).unwrap();
     for (file, form) in [("masked.receipt", Form::Masked), ("sealed.receipt", Form::Sealed)] {
         verify(file, Some(data.path())).await;
-        let json = fs::read(stored("signed-0.1").join(file)).unwrap();
+        let json = fs::read(folder.join(file)).unwrap();
         let receipt: Receipt = serde_json::from_slice(&json).unwrap();
         assert!(receipt.replicas().any(|(_, replica)| replica.form == form));
         assert_eq!(json!(receipt), serde_json::from_slice::<Value>(&json).unwrap());

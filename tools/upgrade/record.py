@@ -63,7 +63,18 @@ def restore_a_backup(network: Network) -> None:
         shutil.rmtree(folder)
 
 
-def fill(network: Network, restore: bool, hold: bool) -> dict[str, object]:
+def issue_keys(network: Network) -> dict[str, object]:
+    """A key that can only read one bucket, one that has been revoked, and a bucket that has been deleted."""
+    issue = ["access-key", "issue", "--json", "--until=2099-01-01"]
+    reader = json.loads(network.run(*issue, "--read-only", f"s3://{BUCKET}"))
+    revoked = json.loads(network.run(*issue, "--read-write", "--all-buckets"))
+    network.run("access-key", "revoke", revoked["access_key_id"])
+    network.s3.create_bucket(Bucket="gone")
+    network.s3.delete_bucket(Bucket="gone")
+    return {"reader": reader, "revoked": revoked}
+
+
+def fill(network: Network, restore: bool, hold: bool, keys: bool) -> dict[str, object]:
     """Uses the network, and kills it with masked tails, a repair under way and an unfinished upload."""
     network.start(network.members)
     network.wait_for_gateway()
@@ -73,6 +84,8 @@ def fill(network: Network, restore: bool, hold: bool) -> dict[str, object]:
     if hold:
         network.s3.create_bucket(Bucket="vault", ObjectLockEnabledForBucket=True)
         network.s3.put_object(Bucket="vault", Key="held", Body=b"held", ObjectLockLegalHoldStatus="ON")
+    if keys:
+        (network.home / "keys.json").write_text(json.dumps(issue_keys(network)))
     network.wait_for_windows(2)
     if restore:
         restore_a_backup(network)
@@ -139,7 +152,8 @@ def main() -> None:
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument("--rules-8", action="store_true", help="begin under rules 8")
     kind.add_argument("--restore", action="store_true", help="restore a backup on the way")
-    kind.add_argument("--hold", action="store_true", help="for release 0.2: save a file with a legal hold too")
+    kind.add_argument("--hold", action="store_true", help="from release 0.2 on: save a file with a legal hold too")
+    parser.add_argument("--keys", action="store_true", help="issue two keys, revoke one, and delete a bucket")
     asked = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="lanternvault-") as scratch:
         home, copy = Path(scratch, "home"), Path(scratch, "copy")
@@ -150,7 +164,7 @@ def main() -> None:
             home, asked.binary.resolve(), options, lambda: begin_under_rules_8(home) if asked.rules_8 else None
         )
         try:
-            expected = fill(network, asked.restore, asked.hold)
+            expected = fill(network, asked.restore, asked.hold, asked.keys)
             subprocess.run(["cp", "--archive", "--sparse=always", home, copy], check=True)
             # The verifiers of release 0.2 answer nothing while no node runs.
             if not asked.hold:
