@@ -6,7 +6,8 @@ from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
-from lab import ENDPOINT, KEY, Lab, send, signed
+from botocore.exceptions import ClientError
+from lab import ENDPOINT, KEY, Lab, send
 
 GATEWAY = urlsplit(ENDPOINT)
 resolve = socket.getaddrinfo
@@ -35,80 +36,50 @@ class Hosts(Lab):
         self.assertEqual(self.get("b"), host.encode())
 
 
-class ByDefault(Hosts):
-    def test_a_host_that_names_a_bucket_is_refused(self) -> None:
+class Unnamed(Hosts):
+    """The gateway has been told no names."""
+
+    def test_every_host_that_may_name_a_bucket_is_refused(self) -> None:
         for bucket in ["backups", "raw.data", "deleted"]:
             self.s3.create_bucket(Bucket=bucket)
         self.s3.delete_bucket(Bucket="deleted")
-        for bucket in ["backups", "raw.data", "deleted"]:
-            self.assert_harmless("gateway.lab.test", bucket)
-        self.assert_works("gateway.lab.test")
+        for host in ["unseen.lab.test", "s3.lab.test", "localhost"]:
+            for bucket in ["backups", "raw.data", "deleted", "misspelt"]:
+                self.assert_harmless(host, bucket)
+        self.assert_works("localhost")
 
-    def test_a_misspelt_bucket_before_an_endpoint_is_refused(self) -> None:
-        at("listed.lab.test", "path").list_objects_v2(Bucket=self.bucket)
-        for host in ["listed.lab.test", "s3.lab.test", "localhost"]:
-            self.assert_harmless(host, "misspelt")
-            self.assert_works(host)
+    def test_no_request_makes_a_host_an_endpoint(self) -> None:
+        path = at("data.lab.test", "path")
+        self.refused("InvalidRequest", path.list_objects_v2, Bucket=self.bucket)
+        self.refused("InvalidRequest", path.create_bucket, Bucket="data")
+        with self.assertRaisesRegex(ClientError, "data.lab.test.*`host_names`"):
+            self.assert_works("data.lab.test")
 
-    def test_so_it_is_before_a_host_that_was_only_used_for_uploads(self) -> None:
-        self.assert_works("used.lab.test")
-        self.assert_harmless("used.lab.test", "misspelt")
-
-    def test_no_request_makes_a_bucket_s_host_an_endpoint(self) -> None:
-        self.s3.create_bucket(Bucket="scans")
-        send("GET", "/a.dat?receipt=", signed("GET", "/a.dat?receipt=", {"Host": "scans.asked.lab.test"}))
-        self.assert_harmless("asked.lab.test", "scans")
-        at("scans.own.lab.test", "path").list_objects_v2(Bucket="scans")
-        self.assert_works("own.lab.test")
-        self.assert_harmless("own.lab.test", "scans")
-
-    def test_a_bucket_can_be_named_after_the_endpoint(self) -> None:
-        at("archive.lab.test", "path").create_bucket(Bucket="archive")
-        self.assert_works("archive.lab.test")
-        self.assert_harmless("archive.lab.test", "archive")
+    def test_a_key_that_is_named_like_a_path_of_the_gateway_s_is_refused(self) -> None:
+        virtual = at("lab.test", "virtual")
+        for call in [virtual.put_object, virtual.get_object]:
+            self.refused("InvalidRequest", call, Bucket=self.bucket, Key="_ready")
 
     def test_a_stranger_learns_of_no_bucket_from_the_host(self) -> None:
         self.s3.create_bucket(Bucket="secret")
         self.put("a", b"public")
         self.call("put_bucket_acl", ACL="public-read")
-        self.assertEqual(send("GET", f"/{self.bucket}/a", {"Host": "secret.lab.test"}), (200, b"public"))
-
-    def test_a_listing_shows_that_a_doubtful_host_is_an_endpoint(self) -> None:
-        at("eu.s3.lab.test", "path").list_objects(Bucket=self.bucket)
-        self.assert_works("eu.s3.lab.test")
+        for host in ["secret.lab.test", "absent.lab.test"]:
+            self.assertEqual(send("GET", f"/{self.bucket}/a", {"Host": host})[0], 400)
 
 
-class AfterARestart(Hosts):
-    """The gateway now has `host_names`."""
-
-    def test_what_was_learned_is_kept(self) -> None:
-        self.assert_works("archive.lab.test")
-        self.assert_harmless("listed.lab.test", "misspelt")
-
-    def test_the_operator_s_names_need_no_listing(self) -> None:
-        self.assert_works("backups.campus.test")
-        self.assert_harmless("backups.campus.test", "misspelt")
-
-
-class Ambiguous(Hosts):
-    """The first requests through a host, of which the gateway has been told nothing."""
-
-    def test_a_misspelt_bucket(self) -> None:
-        self.assert_harmless("unseen.lab.test", "misspelt")
+class Named(Hosts):
+    """Its `host_names` or its certificate has data.lab.test."""
 
     def test_an_endpoint_that_is_named_like_a_bucket(self) -> None:
         self.s3.create_bucket(Bucket="data")
         self.assert_works("data.lab.test")
 
-    def test_such_an_endpoint_below_another(self) -> None:
-        at("data.lab.test", "path").create_bucket(Bucket="data")
-        self.assert_works("lab.test")
-        self.assert_works("data.lab.test")
-        self.assert_harmless("data.lab.test", "data")
-        self.assert_harmless("lab.test", self.bucket)
 
-    def test_the_same_for_an_older_bucket(self) -> None:
-        self.s3.create_bucket(Bucket="data")
-        at("data.lab.test", "path").list_objects_v2(Bucket="data")
-        self.assert_works("lab.test")
-        self.assert_works("data.lab.test")
+class Configured(Named):
+    """Its `host_names` has lab.test too."""
+
+    def test_the_names_below_an_endpoint_are_refused(self) -> None:
+        for host in ["data.lab.test", "lab.test"]:
+            self.assert_works(host)
+            self.assert_harmless(host, "misspelt")

@@ -85,20 +85,12 @@ async fn the_values_that_s3_takes_mean_the_same_here() {
 #[tokio::test]
 async fn a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not() {
     let rig = Setup::default().start().await;
-    boto(&rig, "hosts.ByDefault").await;
-    let name = |it: &mut gateway::Config| it.host_names = vec!["backups.campus.test".into()];
-    rig.gateways()[0].reconfigure(name).await;
+    boto(&rig, "hosts.Unnamed").await;
+    let names = ["data.lab.test", "lab.test"].map(String::from).into();
+    rig.gateways()[0].reconfigure(|it: &mut gateway::Config| it.host_names = names).await;
     rig.wait_for_gateway().await;
-    boto(&rig, "hosts.AfterARestart").await;
+    boto(&rig, "hosts.Configured").await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "ClientError not raised")]
-async fn a_misspelt_bucket_is_refused_before_an_endpoint_that_was_never_used() {
-    boto(&three_nodes().start().await, "hosts.Ambiguous.test_a_misspelt_bucket").await;
-}
-
-const NAMED_LIKE_A_BUCKET: &str = "hosts.Ambiguous.test_an_endpoint_that_is_named_like_a_bucket";
 
 #[tokio::test]
 async fn the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket() {
@@ -107,24 +99,7 @@ async fn the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket() {
     let endpoint = tls::serve(&rig, "data.lab.test").await;
     let mut python = python(&rig);
     python.env("AWS_ENDPOINT_URL", endpoint).env("AWS_CA_BUNDLE", root);
-    Ran::of(python.args(["-m", "unittest", NAMED_LIKE_A_BUCKET])).await.ok();
-}
-
-#[tokio::test]
-#[should_panic(expected = "seems to name the bucket data")]
-async fn nor_is_that_of_a_gateway_without_tls_or_host_names() {
-    boto(&three_nodes().start().await, NAMED_LIKE_A_BUCKET).await;
-}
-
-#[tokio::test]
-async fn nor_is_it_once_the_lab_has_used_the_name_above_it() {
-    boto(&three_nodes().start().await, "hosts.Ambiguous.test_such_an_endpoint_below_another").await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "seems to name the bucket data")]
-async fn nor_if_the_bucket_is_older_than_the_lab_s_use_of_that_endpoint() {
-    boto(&three_nodes().start().await, "hosts.Ambiguous.test_the_same_for_an_older_bucket").await;
+    Ran::of(python.args(["-m", "unittest", "hosts.Named"])).await.ok();
 }
 
 #[tokio::test]
