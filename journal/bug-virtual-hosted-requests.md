@@ -1,5 +1,7 @@
 # A virtual-hosted request overwrote a file in another bucket
 
+*This page describes the code at b08ee0dd. The learning has since been [replaced by a refusal](known-host-names.md).*
+
 **Who found it.** An independent tester, a model.
 
 **How it showed.** With a wildcard DNS record, a put of `survey/a` into the bucket `backups` replaced `a` in the bucket `survey`.

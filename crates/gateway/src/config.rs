@@ -42,11 +42,8 @@ pub struct Config {
     pub access_log_bytes: Option<u64>,
     /// Where it serves S3.
     pub listen: SocketAddr,
-    /// The names by which clients reach it. A request to one of these is path-style, and a request
-    /// to a name under one is refused, since its host names its bucket.
-    // Empty by default, since a gateway learns each tenant's endpoints from its requests. Setting it
-    // leaves nothing to guess before a tenant's first listing, so do that if the names have a
-    // wildcard DNS record. See journal/bug-virtual-hosted-requests.md.
+    /// The names by which clients reach it, apart from those in its certificate. It refuses a request
+    /// to any other name that has a dot, since such a host may name a bucket.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub host_names: Vec<String>,
     /// Where it serves Prometheus metrics, if anywhere.

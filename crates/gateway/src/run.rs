@@ -12,7 +12,7 @@ use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
 use protocol::RULES_VERSION;
 use protocol::calls::release::RulesInForce;
-use s3::{AccessLog, Endpoints, Server, tls};
+use s3::{AccessLog, HostNames, Server, tls};
 use tenants::Roster;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -132,9 +132,8 @@ async fn serve(
     let access = (Arc::new(Roster::open(config.tenants_file.clone())?), access_log.clone());
     jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
     let (tls, certificate) = tls.unzip();
-    let endpoints =
-        Endpoints::new(&config.host_names, certificate, config.shared_dir().join("endpoints"));
-    let server = Server::new(tls, config.read_only, access.clone(), endpoints, &mut registry);
+    let host_names = HostNames::new(&config.host_names, certificate);
+    let server = Server::new(tls, config.read_only, access.clone(), host_names, &mut registry);
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));

@@ -62,7 +62,7 @@ use s3s::{S3Error, S3Request, S3Result, s3_error};
 
 use self::access::{AnonymousLimits, KeyEdits};
 pub use self::access_log::{AccessLog, AccessRecord};
-pub use self::hosts::Endpoints;
+pub use self::hosts::HostNames;
 use self::pace::Holders;
 use self::rations::Rations;
 use self::scans::Prefetcher;
@@ -77,7 +77,6 @@ const MAX_XML_BYTES: usize = 4 << 20;
 struct Api {
     store: Arc<Store>,
     access_log: Arc<AccessLog>,
-    endpoints: Arc<Endpoints>,
     rations: Arc<Rations>,
     documents: Arc<Rations>,
     /// For the keys of batch deletes, while they take their turns at the catalogue.
@@ -102,13 +101,12 @@ fn service(api: Api) -> S3Service {
 }
 
 impl Api {
-    fn new(store: Arc<Store>, access_log: Arc<AccessLog>, endpoints: Arc<Endpoints>) -> Self {
+    fn new(store: Arc<Store>, access_log: Arc<AccessLog>) -> Self {
         let (rations, documents, batched_keys, arriving, anonymous) = Default::default();
         let prefetcher = Prefetcher::new(&store);
         Self {
             store,
             access_log,
-            endpoints,
             rations,
             documents,
             batched_keys,

@@ -45,7 +45,7 @@ use super::request::parameter;
 use super::signed::Signatures;
 use super::spelling::spell_as_s3;
 use super::visit::Visit;
-use super::{Api, Endpoints, errors, guard};
+use super::{Api, HostNames, errors, guard};
 use crate::access_log::AccessLog;
 use crate::lab_page;
 
@@ -77,7 +77,7 @@ pub struct Server {
     signatures: Signatures,
     refusals: Refusals,
     access_log: Arc<AccessLog>,
-    endpoints: Arc<Endpoints>,
+    host_names: HostNames,
     tls: Option<TlsAcceptor>,
     is_read_only: bool,
     seats: Seats<IpAddr>,
@@ -92,7 +92,7 @@ impl Server {
         tls: Option<TlsAcceptor>,
         is_read_only: bool,
         (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
-        endpoints: Endpoints,
+        host_names: HostNames,
         registry: &mut Registry,
     ) -> Arc<Self> {
         // The rest are left for the spool, the catalogue and the nodes.
@@ -102,7 +102,7 @@ impl Server {
             signatures: Signatures::new(roster.clone()),
             refusals: Refusals::new(roster),
             access_log,
-            endpoints: Arc::new(endpoints),
+            host_names,
             tls,
             is_read_only,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
@@ -119,7 +119,7 @@ impl Server {
 
     /// Answers requests from now on, instead of refusing them with a 503.
     pub fn open(&self, store: Arc<Store>) {
-        let api = Api::new(store, self.access_log.clone(), self.endpoints.clone());
+        let api = Api::new(store, self.access_log.clone());
         self.open.get_or_init(|| (api.clone(), super::service(api)));
     }
 
@@ -284,6 +284,11 @@ impl Server {
     }
 
     async fn route(&self, mut request: Request<Body>) -> S3Result<HttpResponse> {
+        // At a bucket's host, even the gateway's own paths are keys.
+        if let Err(refusal) = self.host_names.check(request.headers()) {
+            Box::pin(self.refusals.attribute(request, &self.signatures)).await;
+            return Err(refusal);
+        }
         if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
             return Ok(lab_page::frame());
         }

@@ -34,7 +34,13 @@ pub struct TlsFiles {
 
 /// The last certificate that was found whole, and with its own key.
 #[derive(Debug)]
-pub struct Latest(Mutex<Arc<CertifiedKey>>);
+pub struct Latest(Mutex<Loaded>);
+
+#[derive(Debug)]
+struct Loaded {
+    certified: Arc<CertifiedKey>,
+    names: Arc<[String]>,
+}
 
 /// Reads the files now, and from then on. A renewal replaces one before the other, so files that
 /// cannot be used fail the job and change nothing.
@@ -46,7 +52,7 @@ pub fn acceptor(
     let (first, expiry) = (load(&files)?, Gauge::<i64>::default());
     expiry.set(expiry_s(&first));
     registry.register("tls_expiry_timestamp_seconds", "Of the certificate in use", expiry.clone());
-    let latest = Arc::new(Latest(Mutex::new(first)));
+    let latest = Arc::new(Latest(Mutex::new(Loaded::from(first))));
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()
         .expect("the provider has the default versions")
@@ -58,7 +64,7 @@ pub fn acceptor(
         daemon::blocking(move || {
             let loaded = load(&files)?;
             expiry.set(expiry_s(&loaded));
-            *lock(&latest.0) = loaded;
+            *lock(&latest.0) = loaded.into();
             Ok::<_, FileError>(())
         })
     });
@@ -67,20 +73,27 @@ pub fn acceptor(
 
 impl Latest {
     /// The host names that it is for.
-    pub(crate) fn names(&self) -> Vec<String> {
-        let own = own_certificate(&lock(&self.0).clone());
+    pub(crate) fn names(&self) -> Arc<[String]> {
+        lock(&self.0).names.clone()
+    }
+}
+
+impl From<Arc<CertifiedKey>> for Loaded {
+    fn from(certified: Arc<CertifiedKey>) -> Self {
+        let own = own_certificate(&certified);
         let names = own.and_then(|own| own.tbs_certificate.get::<SubjectAltName>().ok()?);
         let host = |name| match name {
             GeneralName::DnsName(name) => Some(name.as_str().to_ascii_lowercase()),
             _ => None,
         };
-        names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect()
+        let names = names.into_iter().flat_map(|(_, names)| names.0).filter_map(host).collect();
+        Self { certified, names }
     }
 }
 
 impl ResolvesServerCert for Latest {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(lock(&self.0).clone())
+        Some(lock(&self.0).certified.clone())
     }
 }
 

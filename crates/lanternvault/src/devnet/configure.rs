@@ -70,7 +70,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         access_log_bytes: None,
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
-        host_names: Vec::new(),
+        host_names: member.host.iter().cloned().collect(),
         queue_bytes: None,
         read_cache_bytes: plan.read_cache_bytes,
         least_billed_bytes: 0,

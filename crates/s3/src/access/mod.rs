@@ -66,7 +66,6 @@ impl Api {
         if visit.is_refused.load(Ordering::Relaxed) || older::is_stretched(attempt) {
             return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
         }
-        Box::pin(self.check_host(attempt, &caller)).await?;
         if !attempt.method.is_safe() {
             self.log_start(visit).await;
         }
