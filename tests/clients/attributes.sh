@@ -23,7 +23,11 @@ mkdir mount/hollow
 ln --symbolic /etc/passwd mount/link
 fusermount -u mount
 trap - EXIT
-rclone copyto --metadata "lanternvault:$BUCKET/s3fs" from-decimal
+rclone lsjson --metadata "lanternvault:$BUCKET/s3fs" | grep '"mode":"33256"'
+# As `put` saved it up to release 0.2.0.
+AWS_CA_BUNDLE=$SSL_CERT_FILE aws s3api put-object --bucket "$BUCKET" --key old --body in/small \
+    --metadata mode=33256,mtime=1000000000.250000000
+rclone copyto --metadata "lanternvault:$BUCKET/old" from-decimal
 has %a from-decimal 750
 
 "$LANTERNVAULT" get "s3://$BUCKET" out 2> warnings
