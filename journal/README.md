@@ -336,6 +336,7 @@ These are fixed, or went with the code that had them:
 - [Putting the usage file back during a rebuild wiped charges](bug-usage-file-put-back-late.md)
 - [A verifier with no share looked healthy](bug-verifier-without-a-share.md)
 - [A virtual-hosted request overwrote a file in another bucket](bug-virtual-hosted-requests.md)
+- [How an answer may differ by client](answers-by-client.md)
 - [A gateway answers only at names that it was given](known-host-names.md)
 - [A write-only key kept its lab's owner from uploading](bug-write-only-key-locked-its-lab-out.md)
 - [A write-only key's repeat replaced a file during a stall](bug-write-only-repeat-in-a-stall.md)

@@ -11,3 +11,5 @@
 **The cost.** Two bytes a file. Entries are certified and never change, so files that an earlier `put` saved keep their decimal modes, as do those of s3fs.
 
 **Those files.** The gateway gives a plain file's decimal mode in octal, to rclone only. So rclone does not get that one value exactly as it was saved, and nor does a copy that it makes elsewhere. We first rejected this for that reason, but a private file that comes back writable by all is worse. The same script tests it, with a file that s3fs saved.
+
+**Later,** that was [narrowed to the files of our own earlier `put`](answers-by-client.md).

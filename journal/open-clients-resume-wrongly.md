@@ -15,6 +15,6 @@
 | Refuse the second request | It looks like any first one, and reaches a new process or another gateway. To refuse every bare range of a key that was overwritten would fail right reads |
 | End the body in a way that the client does not retry | A body that is cut short is what it retries. Filling it up with false bytes would give those to every client that checks no checksum |
 
-We judged these by reading, and built none. [The guide](../docs/guides/clients.md#known-problems) says how to avoid both faults.
+We judged these by reading, and built none. [The guide](../docs/guides/clients.md#the-clients-own-faults) says how to avoid both faults.
 
 **The tests** are expected to fail: `the_aws_cli_pipes_a_file_once_although_its_download_breaks` and `s3cmd_gets_one_version_although_its_download_breaks_after_an_overwrite`.

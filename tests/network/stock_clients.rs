@@ -164,6 +164,20 @@ async fn s5cmd_deletes_nothing_until_a_gateway_has_caught_up() {
 }
 
 #[tokio::test]
+async fn only_a_listing_that_s5cmd_has_signed_is_kept_waiting() {
+    let rig = three_nodes().start().await;
+    let run = async |case| Ran::of(python(&rig).args(["-m", "unittest", case])).await.ok();
+    run("waiting.UnknownHost").await;
+    let (file, aside) = (config(&rig).tenants_file, rig.path("tenants.toml"));
+    fs::rename(&file, &aside).unwrap();
+    run("waiting.CannotList").await;
+    fs::rename(&aside, &file).unwrap();
+    rig.gateways()[0].kill().await;
+    begin_catching_up(&rig).await;
+    run("waiting.CannotList").await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the local file is deleted")]
 async fn s5cmd_deletes_nothing_after_a_refused_listing() {
     let rig = three_nodes().start().await;

@@ -50,6 +50,9 @@ const CHUNKS: Names = "x-amz-decoded-content-length x-amz-trailer";
 /// which S3 allows. s3fs sends the directive with uploads as well as copies.
 const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-tagging \
     x-amz-website-redirect-location";
+/// These steer only a copy, so on a read any value is harmless. `mc --preserve` sends one there.
+const DIRECTIVES: Names =
+    "x-amz-metadata-directive x-amz-tagging-directive x-amz-object-annotation-directive";
 /// s3cmd makes a copy with most headers of the answer to its HEAD of the source.
 const ECHOED: Names = "x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
 const LOCK: Names =
@@ -196,7 +199,8 @@ pub(crate) fn check(attempt: &Attempt<'_>) -> S3Result {
             || (name == "content-md5" && text(headers, name) == Some(EMPTY_MD5))
     };
     for name in headers.keys().map(|name| name.as_str()) {
-        if !has(SIGNIFICANT, name) && (name != "range" || method.is_safe()) {
+        let is_significant = has(SIGNIFICANT, name) || (name == "range" && !method.is_safe());
+        if !is_significant || (method.is_safe() && has(DIRECTIVES, name)) {
             continue;
         }
         if !takes_header(name) {

@@ -111,6 +111,14 @@ pub(crate) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
     Ok(())
 }
 
+/// Whether `s3s` would check one SigV4 signature in this request's headers, and no other kind.
+pub(crate) fn is_signed_in_headers<B>(request: &Request<B>) -> bool {
+    let (uri, headers) = (request.uri(), request.headers());
+    ["X-Amz-Signature", "Signature"].iter().all(|name| parameter(uri, name).is_none())
+        && check_single(headers, "authorization").is_ok()
+        && text(headers, "authorization").is_some_and(|it| it.starts_with("AWS4-HMAC-SHA256 "))
+}
+
 /// Of two, we would read the first, and `s3s` the one that is text.
 fn check_single(headers: &HeaderMap, name: &str) -> S3Result {
     let is_single = headers.get_all(name).iter().count() <= 1;

@@ -1,4 +1,8 @@
 //! The stock clients that would mistake an answer which suits all the others.
+//!
+//! An answer may differ by client only in its framing, its timing or an error's code, and only to
+//! prevent a loss. Each difference reaches its client under any name, and as few other programs as
+//! the requests allow. No unsigned request is kept waiting. See journal/answers-by-client.md.
 
 use std::io;
 use std::time::Duration;
@@ -6,20 +10,24 @@ use std::time::Duration;
 use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Version};
+use metadata::Headers;
 use protocol::UNREAD_SECTORS_HEADER;
 use rustix::fs::FileType;
 use s3s::HttpResponse;
 use s3s::dto::StreamingBlob;
 
 use super::headers::text;
+use super::hosts::UNKNOWN_HOST;
 use super::mend::edit;
-use super::request::{Sent, parameter};
+use super::request::{Sent, parameter, parameters};
 
 const MODE: &str = "x-amz-meta-mode";
+const MTIME: &str = "x-amz-meta-mtime";
 /// mc tries ten times, so its listing outlasts two minutes of refusals.
 const MC_PAUSE: Duration = Duration::from_secs(12);
-/// What an error says of a key that was revoked, or is past its date.
-const ENDED_KEY: [&str; 2] = ["<Code>InvalidAccessKeyId<", "<Message>this access key has expired"];
+/// What an error says if no upload could succeed either: the key has ended, or the host is unknown.
+const SHUT_OUT: [&str; 3] =
+    ["<Code>InvalidAccessKeyId<", "<Message>this access key has expired", UNKNOWN_HOST];
 const SKIPPED_BY_MC: [&str; 2] = ["<Code>AccessDenied<", "<Code>NoSuchBucket<"];
 
 /// A client that would take the failure of its request for a success.
@@ -45,7 +53,6 @@ impl Heedless {
             [Method::PUT, Method::POST].contains(request.method())
                 && !request.uri().path().ends_with('/')
         };
-        let is_mc = |agent: &str| agent.starts_with("MinIO ") && agent.contains(" mc");
         match agent(request.headers()) {
             it if is_mc(it) && is_listing() => Some(Self::Mc),
             it if is_mc(it) && is_upload() => Some(Self::McUpload),
@@ -55,7 +62,7 @@ impl Heedless {
     }
 
     /// Keeps a failure of ours from doing harm, as far as an answer can.
-    pub(crate) async fn adapt(self, response: &mut HttpResponse) {
+    pub(crate) async fn adapt(self, response: &mut HttpResponse, is_signed: bool) {
         match self {
             _ if response.status().is_success() => {}
             Self::Htslib => {
@@ -67,8 +74,8 @@ impl Heedless {
             Self::Mc => {
                 let is_ours = response.status().is_server_error();
                 // It goes on after other denials, as it must with a key that may only write.
-                alarm_mc(response, |xml| is_ours || ENDED_KEY.iter().any(|it| xml.contains(it)));
-                if is_ours {
+                alarm_mc(response, |xml| is_ours || SHUT_OUT.iter().any(|it| xml.contains(it)));
+                if is_ours && is_signed {
                     tokio::time::sleep(MC_PAUSE).await;
                 }
             }
@@ -77,6 +84,17 @@ impl Heedless {
             }
         }
     }
+}
+
+/// mc gives the name that it was started by, which packagers change, and then its version. Other
+/// programs on MinIO's library give a plain number there, or nothing.
+fn is_mc(agent: &str) -> bool {
+    let program = agent.strip_prefix("MinIO ").and_then(|it| it.split_once(" minio-go/"));
+    let program = program.and_then(|(_, rest)| rest.split_once(' ')?.1.rsplit_once('/'));
+    program.is_some_and(|(name, version)| {
+        ["mc", "mc.exe", "mcli", "minio-client"].contains(&name)
+            || ["RELEASE.", "DEVELOPMENT."].iter().any(|it| version.starts_with(it))
+    })
 }
 
 /// Gives an error the code that mc never overlooks, if its document calls for that.
@@ -88,11 +106,29 @@ fn alarm_mc(response: &mut HttpResponse, is_called_for: impl FnOnce(&str) -> boo
     });
 }
 
-/// Whether this may be a listing by s5cmd, which names only its SDK. Its `sync --delete` takes any
-/// failure for an empty folder, and it waits for an answer without end.
+/// Whether this may be the listing of s5cmd's `sync --delete`, which takes any failure for an empty
+/// folder, and waits for an answer without end. It names only its SDK, so the rest of the request must
+/// be just like its own too.
 pub(crate) fn takes_a_refusal_for_no_files<B>(request: &Request<B>) -> bool {
-    agent(request.headers()).starts_with("aws-sdk-go/")
-        && ["list-type", "prefix"].iter().any(|name| parameter(request.uri(), name).is_some())
+    let sdk = agent(request.headers()).strip_prefix("aws-sdk-go/");
+    // The SDK itself adds the name of a cloud's runtime.
+    let names_no_program = sdk.and_then(|it| it.split_once(')')).is_some_and(|(_, rest)| {
+        rest.split_whitespace().all(|word| word.starts_with("exec-env/"))
+    });
+    let uri = request.uri();
+    let is_bucket = || uri.path().rsplit_once('/').is_some_and(|it| it.0.is_empty() && !it.1.is_empty());
+    let is_its_query = |prefix: &str| {
+        parameters(uri).all(|(name, value)| match &*name {
+            "list-type" | "prefix" | "continuation-token" | "marker" => true,
+            // It lists a single file in this way, and never a folder.
+            "delimiter" => value == "/" && !prefix.is_empty() && !prefix.ends_with('/'),
+            _ => false,
+        })
+    };
+    names_no_program
+        && request.method() == Method::GET
+        && is_bucket()
+        && parameter(uri, "prefix").is_some_and(|prefix| is_its_query(&prefix))
 }
 
 /// Whether the client is the AWS SDK for C++, which pyarrow uses. That gives up after 3 s of less than
@@ -114,22 +150,95 @@ pub(crate) fn heeds_unread_sectors(Sent { uri, headers, .. }: &Sent) -> bool {
         || (agent(headers).is_empty() && parameter(uri, "X-Amz-Signature").is_some())
 }
 
-/// Whether the client is rclone, which reads every mode as octal. s3fs writes them in decimal, as
-/// `put` did up to release 0.2.0.
-pub(crate) fn misreads_modes(headers: &HeaderMap) -> bool {
-    agent(headers).starts_with("rclone/")
-}
-
-/// A plain file's mode has five digits in decimal, and six in octal.
-pub(crate) fn give_mode_in_octal(headers: &mut HeaderMap) {
-    let decimal = text(headers, MODE).filter(|mode| mode.len() == 5).and_then(|it| it.parse().ok());
-    if let Some(mode) = decimal.filter(|&it| FileType::from_raw_mode(it) == FileType::RegularFile)
+/// rclone reads every mode as octal, so it would make a private file writable by all if it were given
+/// the decimal one that `put` saved up to release 0.2.0. Nobody else's metadata is touched.
+pub(crate) fn mend_our_old_mode(request: &HeaderMap, saved: &Headers, answer: &mut HeaderMap) {
+    if agent(request).starts_with("rclone/")
+        && let Some(mode) = mode_of_our_old_put(saved)
         && let Ok(octal) = HeaderValue::try_from(format!("0{mode:o}"))
     {
-        headers.insert(MODE, octal);
+        answer.insert(MODE, octal);
     }
+}
+
+/// That `put` saved two headers and no others: a plain file's mode, which has five digits in decimal,
+/// and a time with nine decimals.
+fn mode_of_our_old_put(saved: &Headers) -> Option<u32> {
+    let [(first, mode), (second, time)] = &saved[..] else { return None };
+    let (seconds, nanoseconds) = time.split_once('.')?;
+    let is_ours = [first, second] == [MODE, MTIME]
+        && mode.len() == 5
+        && seconds.parse::<i64>().is_ok()
+        && nanoseconds.len() == 9
+        && nanoseconds.bytes().all(|it| it.is_ascii_digit());
+    mode.parse().ok().filter(|&it| is_ours && FileType::from_raw_mode(it) == FileType::RegularFile)
 }
 
 fn agent(headers: &HeaderMap) -> &str {
     text(headers, "user-agent").unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GO: &str = "aws-sdk-go/1.44.298 (go1.23.4; linux; amd64)";
+
+    fn get(agent: &str, uri: &str) -> Request<()> {
+        Request::get(uri).header("user-agent", agent).body(()).unwrap()
+    }
+
+    #[test]
+    fn mc_is_known_under_any_name_and_other_users_of_its_library_are_not() {
+        let of = |program| is_mc(&format!("MinIO (linux; amd64) minio-go/v7.0.90{program}"));
+        let mc = [" mc/1", " other name/DEVELOPMENT.GOGET", " m/RELEASE.2025-08-13T08-35-41Z"];
+        assert_eq!(mc.map(of), [true; 3]);
+        assert_eq!(["", " restic/0.17.3", " mcap-uploader/1.0"].map(of), [false; 3]);
+    }
+
+    #[test]
+    fn only_a_listing_just_like_that_of_s5cmd_s_sync_is_taken_for_one() {
+        let waits = |agent: &str, uri| takes_a_refusal_for_no_files(&get(agent, uri));
+        for uri in [
+            "/lab?list-type=2&prefix=",
+            "/lab?continuation-token=t&list-type=2&prefix=a%2F",
+            "/lab?marker=m&prefix=a%2F",
+            "/lab?delimiter=%2F&list-type=2&prefix=a",
+        ] {
+            assert!(waits(GO, uri) && waits(&format!("{GO} exec-env/AWS_ECS_EC2"), uri), "{uri}");
+            assert!(!waits(&format!("{GO} Terraform/1.5"), uri), "{uri}");
+        }
+        for uri in [
+            "/lab?list-type=2",
+            "/lab?list-type=2&max-keys=5&prefix=a",
+            "/lab?delimiter=%2F&list-type=2&prefix=a%2F",
+            "/lab?prefix=&versions=",
+            "/lab/file?prefix=",
+            "/?list-type=2&prefix=",
+        ] {
+            assert!(!waits(GO, uri), "{uri}");
+        }
+    }
+
+    #[test]
+    fn rclone_is_given_another_mode_only_if_our_old_put_saved_the_file() {
+        let given = |agent, saved: &[(&str, &str)]| {
+            let saved = saved.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+            let mut answer = HeaderMap::new();
+            mend_our_old_mode(get(agent, "/").headers(), &saved, &mut answer);
+            answer.remove(MODE)
+        };
+        let (mode, time) = ((MODE, "33152"), (MTIME, "1000000000.250000000"));
+        assert_eq!(given("rclone/v1.60", &[mode, time]).unwrap(), "0100600");
+        assert_eq!(given("Boto3/1.43", &[mode, time]), None);
+        for saved in [
+            &[mode][..],
+            &[mode, (MTIME, "1000000000")],
+            &[mode, time, ("x-amz-meta-uid", "0")],
+            &[(MODE, "0100600"), time],
+            &[(MODE, "12345"), time],
+        ] {
+            assert_eq!(given("rclone/v1.60", saved), None, "{saved:?}");
+        }
+    }
 }

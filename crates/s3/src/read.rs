@@ -25,7 +25,7 @@ use super::headers::{self, with_checksum};
 use super::mend::Status;
 use super::request::{Sent, parameter, parse_version};
 use super::visit::Caller;
-use super::{Api, encryption, plain};
+use super::{Api, encryption, plain, quirks, tags};
 
 const BRIEF_DOWNLOAD_BYTES: u64 = 64 << 10;
 /// A client may still be receiving a file this long after its last bytes have left the gateway.
@@ -69,6 +69,7 @@ macro_rules! describe {
         let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
         headers.extend($api.lock_headers(Caller::of(&$request.extensions)?, &found).await?);
         headers.extend(encryption::confirmation(&$request.headers));
+        headers.extend(tags::if_asked_for(&$request, &found)?);
         let output = $output {
             e_tag: headers::etag(&found.file.etag),
             expiration: $api
@@ -287,6 +288,7 @@ impl Found {
     /// Those that were saved with it, but for any that the request overrides.
     fn headers(&self, request: &Sent) -> S3Result<HeaderMap> {
         let mut headers = headers::restore(&self.file.headers);
+        quirks::mend_our_old_mode(&request.headers, &self.file.headers, &mut headers);
         if self.check_tags().is_ok() && !self.file.tags.is_empty() {
             headers.insert("x-amz-tagging-count", self.file.tags.len().into());
         }

@@ -222,7 +222,6 @@ impl Server {
         let request =
             request.map(|body| Body::http_body(Bounded::new(body, progress.clone(), pace.clone())));
         let (server, to_log, heedless) = (self.clone(), visit.clone(), Heedless::of(&request));
-        let misreads_modes = quirks::misreads_modes(request.headers());
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
             let outcome = ready(bounded).and_then(|()| server.route(request)).await;
@@ -235,10 +234,8 @@ impl Server {
             early.answer(Box::pin(fair::Tenant::default().scope(routed.boxed()))).await;
         hold.draw_out(&mut response);
         if let Some(heedless) = heedless {
-            Box::pin(heedless.adapt(&mut response)).await;
-        }
-        if misreads_modes {
-            quirks::give_mode_in_octal(response.headers_mut());
+            let is_signed = visit.record.get().is_some_and(|(_, it)| it.key_id.is_some());
+            Box::pin(heedless.adapt(&mut response, is_signed)).await;
         }
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() || skips_continue {
@@ -284,6 +281,15 @@ impl Server {
     }
 
     async fn route(&self, mut request: Request<Body>) -> S3Result<HttpResponse> {
+        if quirks::takes_a_refusal_for_no_files(&request)
+            && self.signatures.is_signed(&request).await
+        {
+            while self.host_names.check(request.headers()).is_err()
+                || !Box::pin(self.can_list()).await
+            {
+                tokio::time::sleep(LISTING_PAUSE).await;
+            }
+        }
         // At a bucket's host, even the gateway's own paths are keys.
         if let Err(refusal) = self.host_names.check(request.headers()) {
             Box::pin(self.refusals.attribute(request, &self.signatures)).await;
@@ -297,11 +303,6 @@ impl Server {
             let holdup = self.open.get().and_then(|(api, _)| api.store.writes.holdup());
             let answer = serde_json::json!({ "uploads_wait_for": holdup.map(|it| it.to_string()) });
             return Ok(with_status(StatusCode::OK, &format!("{answer}\n")));
-        }
-        if quirks::takes_a_refusal_for_no_files(&request) {
-            while !Box::pin(self.can_list()).await {
-                tokio::time::sleep(LISTING_PAUSE).await;
-            }
         }
         let asks_if_ready = request.uri().path() == READY_PATH;
         // A revocation needs no receipt, and a stolen key reads for as long as anyone can.

@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
+use futures::future::BoxFuture;
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Request, Uri};
 use objects::Failure;
@@ -17,12 +18,18 @@ use s3s::{Body, HttpResponse, S3, S3Request, S3Response, S3Result, s3_error};
 use tenants::Roster;
 
 use super::request::Sent;
-use super::{plain, unknown_key};
+use super::{guard, plain, unknown_key};
 
-pub(crate) struct Signatures(S3Service);
+pub(crate) struct Signatures {
+    by_current_keys: S3Service,
+    by_last_known_keys: S3Service,
+}
 
 #[derive(Clone)]
 pub(crate) struct Secrets(pub(crate) Arc<Roster>);
+
+/// They outlast a tenants' file that cannot be read, so they must let nobody in.
+struct LastKnownSecrets(Arc<Roster>);
 
 /// A route that takes every request, and answers with that request in the extensions.
 struct HandBack;
@@ -31,10 +38,26 @@ type Checked = Arc<Mutex<Option<S3Request<Body>>>>;
 
 impl Signatures {
     pub(crate) fn new(roster: Arc<Roster>) -> Self {
-        let mut service = S3ServiceBuilder::new(HandBack);
-        service.set_auth(Secrets(roster));
-        service.set_route(HandBack);
-        Self(service.build())
+        Self {
+            by_current_keys: checker(Secrets(roster.clone())),
+            by_last_known_keys: checker(LastKnownSecrets(roster)),
+        }
+    }
+
+    /// Whether a tenant has signed this request, which has no body, in its headers. That earns it a
+    /// wait, and nothing else.
+    pub(crate) fn is_signed<B>(&self, request: &Request<B>) -> BoxFuture<'_, bool> {
+        let mut head = Request::new(Body::empty());
+        *head.method_mut() = request.method().clone();
+        *head.uri_mut() = request.uri().clone();
+        *head.headers_mut() = request.headers().clone();
+        Box::pin(async move {
+            let mut response = match guard::is_signed_in_headers(&head) {
+                true => self.by_last_known_keys.call(head).await.ok(),
+                false => None,
+            };
+            response.as_mut().and_then(checked).is_some_and(|it| it.credentials.is_some())
+        })
     }
 
     /// Has `service` answer a request, unless that has a bad signature.
@@ -44,13 +67,25 @@ impl Signatures {
         service: &S3Service,
     ) -> S3Result<HttpResponse> {
         let failed = |_| s3_error!(InternalError);
-        let mut response = Box::pin(self.0.call(request)).await.map_err(failed)?;
-        let checked = response.extensions_mut().remove::<Checked>();
-        match checked.and_then(|checked| lock(&checked).take()) {
+        let mut response = Box::pin(self.by_current_keys.call(request)).await.map_err(failed)?;
+        match checked(&mut response) {
             Some(checked) => service.call(plainer(checked)?).await.map_err(failed),
             None => Ok(response),
         }
     }
+}
+
+fn checker(secrets: impl S3Auth) -> S3Service {
+    let mut service = S3ServiceBuilder::new(HandBack);
+    service.set_auth(secrets);
+    service.set_route(HandBack);
+    service.build()
+}
+
+/// The request that a checker has handed back, if it has passed.
+fn checked(response: &mut HttpResponse) -> Option<S3Request<Body>> {
+    let checked = response.extensions_mut().remove::<Checked>()?;
+    lock(&checked).take()
 }
 
 fn plainer(request: S3Request<Body>) -> S3Result<Request<Body>> {
@@ -70,6 +105,14 @@ fn plainer(request: S3Request<Body>) -> S3Result<Request<Body>> {
 impl S3Auth for Secrets {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
         let tenants = self.0.now().map_err(Failure::from)?;
+        Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
+    }
+}
+
+#[async_trait::async_trait]
+impl S3Auth for LastKnownSecrets {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        let tenants = self.0.last_known();
         Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
     }
 }

@@ -1,17 +1,22 @@
 //! Tags: reading them from requests, within S3's limits, and changing those of a saved file.
 
 use hyper::HeaderMap;
+use hyper::header::HeaderValue;
 use metadata::Tags;
 use metadata::names::{Name, Serial};
 use objects::{Basis, Contention, Failure};
 use s3s::dto::{Tag, TagSet};
-use s3s::{S3Error, S3Result};
+use s3s::{S3Error, S3Request, S3Result};
 use tenants::Authority;
 
-use super::request::parse_version;
+use super::headers::text;
+use super::read::Found;
+use super::request::{Sent, parse_version};
+use super::visit::Caller;
 use super::{Api, errors, landed};
 
 pub(crate) const HEADER: &str = "x-amz-tagging";
+pub(crate) const DIRECTIVE: &str = "x-amz-tagging-directive";
 pub(crate) const MAX_FILE_TAGS: usize = 10;
 pub(crate) const MAX_BUCKET_TAGS: usize = 50;
 /// S3 counts these in UTF-16 code units.
@@ -45,6 +50,23 @@ impl Api {
             }
         }
     }
+}
+
+/// A file's tags as a header of a read, which `mc --preserve` asks for so that its copy has them. A
+/// public file's tags need not be public.
+pub(crate) fn if_asked_for<T>(request: &S3Request<T>, found: &Found) -> S3Result<HeaderMap> {
+    let mut answer = HeaderMap::new();
+    if text(&Sent::of(&request.extensions)?.headers, DIRECTIVE) == Some("ACCESS")
+        && !Caller::of(&request.extensions)?.is_anonymous()
+    {
+        found.check_tags()?;
+        let mut query = form_urlencoded::Serializer::new(String::new());
+        let query = query.extend_pairs(&found.file.tags).finish();
+        if !query.is_empty() {
+            answer.insert(HEADER, HeaderValue::try_from(query).map_err(S3Error::internal_error)?);
+        }
+    }
+    Ok(answer)
 }
 
 /// The tags that an upload comes with.

@@ -68,6 +68,11 @@ impl Roster {
         Ok(latest.1.clone())
     }
 
+    /// What the file says, or last said if it cannot be read. Nobody may be let in on this.
+    pub fn last_known(&self) -> Arc<Tenants> {
+        self.now().unwrap_or_else(|_| lock(&self.latest).1.clone())
+    }
+
     /// All the credit of a tenant that has files. No tenant is ever removed, so a file that lacks
     /// it is missing or out of date, and says nothing of its credit.
     pub fn credit_of(&self, name: &str) -> Result<Credits, TenantError> {

@@ -36,8 +36,7 @@ pub use self::list::Listed;
 use self::multipart::PARTS_AT_ONCE;
 pub use self::upload::{Reached, Upload};
 
-/// It tells a gateway that the request is path-style, whatever its host.
-pub const USER_AGENT: &str = "lanternvault";
+const USER_AGENT: &str = "lanternvault";
 /// A request with this in [`UNREAD_SECTORS_HEADER`] takes a listing that may lack files.
 pub const ALLOW_UNREAD: &str = "allow";
 /// The most headers in a request or an answer. A file's 8 KiB of metadata can make 682.
