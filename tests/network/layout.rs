@@ -9,6 +9,8 @@ use rig::{Ran, binary, free_ports, small_profile};
 use tokio::process::Command;
 
 const ONE_GATEWAY: &str = r#"gateways = ["localhost"]"#;
+const PLAIN_HTTP: &str = "plain_http = true";
+const TLS: &str = r#"tls = { certificate_file = "s3.crt", key_file = "s3.key" }"#;
 /// Each verifier has three, and every other member two.
 const PORTS: u16 = 4 * 3 + 8 * 2;
 
@@ -27,6 +29,7 @@ fn list_machines(dir: &Path, far: &str, gateways: &str) {
     let machines = format!(
         r#"profile = "profile.toml"
         base_port = {}
+        {PLAIN_HTTP}
         {gateways}
         verifiers = [{{ host = "localhost", decoders = ["{far}"] }}, {three}, {three}, {three}]
         nodes = {{ east = ["localhost", "localhost"], west = ["{far}"] }}"#,
@@ -37,12 +40,24 @@ fn list_machines(dir: &Path, far: &str, gateways: &str) {
     fs::write(dir.join("profile.toml"), toml::to_string(&small_profile()).unwrap()).unwrap();
 }
 
+/// Writes the layout, with these lines in place of the one that allows plain HTTP.
+async fn lay_out_with(dir: &Path, gateways: &str, lines: &str) -> Ran {
+    list_machines(dir, "localhost", gateways);
+    let file = dir.join("machines.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(PLAIN_HTTP, lines)).unwrap();
+    shell(dir, "lanternvault layout write machines.toml --dir net").await
+}
+
 #[tokio::test]
 async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
     let home = tempfile::tempdir().unwrap();
-    lay_out(home.path(), "localhost", ONE_GATEWAY).await;
+    lay_out_with(home.path(), ONE_GATEWAY, TLS).await.ok();
     let script = "
         mkdir machine && tar c -T net/hosts/localhost.files | tar x -C machine
+        openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost \
+            -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE \
+            -keyout machine/s3.key -out machine/s3.crt
+        export SSL_CERT_FILE=machine/s3.crt
         trap 'kill $(cat machine/net/*/pid)' EXIT
         (cd machine && sh net/hosts/localhost.sh)
         lanternvault layout open machines.toml --dir net
@@ -53,12 +68,20 @@ async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
     assert!(printed.contains("receipt checked") && printed.contains("west"), "{printed}");
 }
 
-/// See `journal/bug-layout-speaks-plain-http.md`.
 #[tokio::test]
-#[should_panic(expected = "files cross the network in the clear")]
 async fn a_gateway_on_another_machine_is_reached_over_tls() {
-    let home = tempfile::tempdir().unwrap();
-    lay_out(home.path(), "localhost", r#"gateways = ["gateway.invalid"]"#).await;
+    let (home, gateways) = (tempfile::tempdir().unwrap(), r#"gateways = ["gateway.invalid"]"#);
+    let both = format!("{TLS}\n{PLAIN_HTTP}");
+    for (lines, why) in
+        [("", "need a certificate"), ("plain_http = false", "need a certificate"), (&both, "both")]
+    {
+        lay_out_with(home.path(), gateways, lines).await.fails_with(why);
+        assert!(!home.path().join("net").exists());
+    }
+    lay_out_with(home.path(), gateways, TLS).await.ok();
+    let config: gateway::Config =
+        daemon::read_config(&home.path().join("net/gateway-0/config.toml")).unwrap();
+    assert!(config.tls.is_some() && config.host_names == ["gateway.invalid"]);
     let endpoint = fs::read_to_string(home.path().join("net/endpoints")).unwrap();
     assert!(endpoint.starts_with("https://"), "files cross the network in the clear");
 }
