@@ -102,6 +102,7 @@ def write_machines(network: Network, postgres: str | None, options: Namespace) -
     lines = [
         f'profile = "{network.folder}/profile.toml"',
         "base_port = 27000",
+        "plain_http = true",
         f"gateways = {json.dumps(addresses('gateway'))}",
         f"verifiers = [{verifiers}]",
         f'postgres = "{postgres}"' if postgres else "",

@@ -78,7 +78,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         serve_incomplete_after_s: None,
         stop_timeout_s: None,
         read_only: false,
-        tls: None,
+        tls: member.shard.tls.clone(),
     }
 }
 

@@ -11,6 +11,7 @@ use clap::{Args, Subcommand};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
+use gateway::TlsFiles;
 use protocol::calls::tails::FreePads;
 use protocol::{Committee, NetworkKey, REPLICAS};
 use serde::Deserialize;
@@ -66,6 +67,14 @@ struct Machines {
     postgres: Option<String>,
     /// The roots that may sign its certificate, as a path on the gateways' machines.
     postgres_ca_file: Option<PathBuf>,
+    /// Each gateway's certificate for its host, and its key, as paths on the gateways' machines.
+    tls: Option<TlsFiles>,
+    /// Lets the gateways do without `tls`.
+    // It spares a trial the certificates. Off by default, since files and presigned links then cross
+    // the network in the clear. Set it only on a network that nobody else can read. See
+    // journal/bug-layout-speaks-plain-http.md.
+    #[serde(default)]
+    plain_http: bool,
     verifiers: Vec<VerifierMachines>,
     /// By region.
     nodes: BTreeMap<String, Vec<Host>>,
@@ -128,23 +137,34 @@ impl Place {
             gateways,
             postgres,
             postgres_ca_file,
+            tls,
+            plain_http,
             verifiers,
             nodes,
         } = daemon::read_config(&self.machines)?;
         Committee::check_size(verifiers.len()).context("`verifiers`")?;
         ensure!(gateways.len() + shards.len() > 0, "list at least one machine under `gateways`");
         ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
+        ensure!(
+            tls.is_some() || plain_http,
+            "the gateways need a certificate: add `tls = {{ certificate_file = \"PATH\", key_file = \
+             \"PATH\" }}` at the top of {}, with the paths on their machines. Or add `plain_http = \
+             true` there, to let files cross the network in the clear",
+            self.machines.display()
+        );
+        ensure!(tls.is_none() || !plain_http, "give `tls` or `plain_http = true`, and not both");
         let mut plan = Plan::new(self.dir.clone(), find_profile(&profile)?, base_port.get());
         plan.cores = cores.unwrap_or(plan.cores);
         ShardMachines { gateways, postgres, postgres_ca_file }.add_to(
             &mut plan,
             self.dir.clone(),
             false,
+            &tls,
         )?;
         for (name, shard) in shards {
             shard.check(&name).with_context(|| format!("the shard `{name}`"))?;
             let is_shared = shard.gateways.len() > 1;
-            shard.add_to(&mut plan, self.dir.join("shards").join(name), is_shared)?;
+            shard.add_to(&mut plan, self.dir.join("shards").join(name), is_shared, &tls)?;
         }
         for VerifierMachines { host: Host(host), decoders } in verifiers {
             let key_file = plan.add(Role::Verifier, Some(host)).key_file();
@@ -176,14 +196,14 @@ impl ShardMachines {
         Ok(())
     }
 
-    fn add_to(self, plan: &mut Plan, dir: PathBuf, is_shared: bool) -> Result<()> {
+    fn add_to(self, plan: &mut Plan, dir: PathBuf, is_shared: bool, tls: &Option<TlsFiles>) -> Result<()> {
         let Self { gateways, postgres, postgres_ca_file } = self;
         ensure!(
             postgres.is_none() || plan.members().iter().all(|it| it.shard.postgres != postgres),
             "two shards have the same `postgres`: give each a database of its own"
         );
-        let shard =
-            Shard { dir, is_shared: is_shared || postgres.is_some(), postgres, postgres_ca_file };
+        let is_shared = is_shared || postgres.is_some();
+        let shard = Shard { dir, is_shared, postgres, postgres_ca_file, tls: tls.clone() };
         for Host(host) in gateways {
             plan.add(Role::Gateway, Some(host)).shard = shard.clone();
         }
@@ -266,7 +286,8 @@ async fn open(plan: &Plan, out: Output) -> Result<()> {
     });
     let ready = ready.await;
     ready.context(
-        "the network is not ready: `status` shows who is absent, and this may be run again",
+        "the network is not ready: `status` shows who is absent, and `curl ENDPOINT/_ready` whether \
+         this machine trusts a gateway's certificate. This may be run again",
     )??;
     out.show(
         json!({ "ready": true }),

@@ -86,7 +86,8 @@ impl Member {
     }
 
     pub(super) fn s3_endpoint(&self) -> String {
-        format!("http://{}", self.address_of(self.listen()))
+        let scheme = if self.shard.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.address_of(self.listen()))
     }
 
     fn socket(&self, offset: u16) -> SocketAddr {

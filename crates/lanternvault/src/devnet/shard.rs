@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use gateway::TlsFiles;
+
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Shard {
     pub(super) dir: PathBuf,
@@ -9,11 +11,12 @@ pub(super) struct Shard {
     pub(super) is_shared: bool,
     pub(super) postgres: Option<String>,
     pub(super) postgres_ca_file: Option<PathBuf>,
+    pub(super) tls: Option<TlsFiles>,
 }
 
 impl Shard {
     pub(super) fn at(dir: PathBuf) -> Self {
-        Self { dir, is_shared: false, postgres: None, postgres_ca_file: None }
+        Self { dir, is_shared: false, postgres: None, postgres_ca_file: None, tls: None }
     }
 
     pub(super) fn shared_dir(&self) -> Option<PathBuf> {
