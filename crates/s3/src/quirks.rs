@@ -112,11 +112,12 @@ fn alarm_mc(response: &mut HttpResponse, is_called_for: impl FnOnce(&str) -> boo
 pub(crate) fn takes_a_refusal_for_no_files<B>(request: &Request<B>) -> bool {
     let sdk = agent(request.headers()).strip_prefix("aws-sdk-go/");
     // The SDK itself adds the name of a cloud's runtime.
-    let names_no_program = sdk.and_then(|it| it.split_once(')')).is_some_and(|(_, rest)| {
-        rest.split_whitespace().all(|word| word.starts_with("exec-env/"))
-    });
+    let names_no_program = sdk
+        .and_then(|it| it.split_once(')'))
+        .is_some_and(|(_, rest)| rest.split_whitespace().all(|word| word.starts_with("exec-env/")));
     let uri = request.uri();
-    let is_bucket = || uri.path().rsplit_once('/').is_some_and(|it| it.0.is_empty() && !it.1.is_empty());
+    let is_bucket =
+        || uri.path().rsplit_once('/').is_some_and(|it| it.0.is_empty() && !it.1.is_empty());
     let is_its_query = |prefix: &str| {
         parameters(uri).all(|(name, value)| match &*name {
             "list-type" | "prefix" | "continuation-token" | "marker" => true,

@@ -196,7 +196,13 @@ impl ShardMachines {
         Ok(())
     }
 
-    fn add_to(self, plan: &mut Plan, dir: PathBuf, is_shared: bool, tls: &Option<TlsFiles>) -> Result<()> {
+    fn add_to(
+        self,
+        plan: &mut Plan,
+        dir: PathBuf,
+        is_shared: bool,
+        tls: &Option<TlsFiles>,
+    ) -> Result<()> {
         let Self { gateways, postgres, postgres_ca_file } = self;
         ensure!(
             postgres.is_none() || plan.members().iter().all(|it| it.shard.postgres != postgres),
