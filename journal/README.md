@@ -39,6 +39,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [simulation](simulation.md), and [of the gateways](gateway-simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
 [a review of the code](code-review.md) · [the check after the last fixes](final-check.md) · [the check of the promises](promise-check.md) · [tests on a slow machine](slow-machines.md) ·
 [the limits of verdicts](checking-the-limits.md) · [the gate](the-gate.md)
+- [Telling a restart from a restore](restart-or-restore.md)
 
 ## Bugs
 

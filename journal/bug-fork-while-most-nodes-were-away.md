@@ -17,8 +17,8 @@ We rejected a timeout, which only postpones the fork, and waiting for every node
 
 Another tester, also a model, showed that this cost too much. Three of eight nodes had died and been repaired, and a restart of three verifiers then kept the network down.
 
-**This is open.** We had each verifier note the nodes that had been silent for a window, and leave them out of the count. A third tester then took the snapshots while five of eight nodes were down, and the verifiers forked, since the note was rolled back too.
-A fork is worse than a halt that operators can end, so we undid that. `verifiers_that_restart_wait_for_no_node_that_was_away_already` is expected to fail.
+**This was open** until verifiers learnt to [tell a restart from a restore](restart-or-restore.md). We had each verifier note the nodes that had been silent for a window, and leave them out of the count. A third tester then took the snapshots while five of eight nodes were down, and the verifiers forked, since the note was rolled back too.
+A fork is worse than a halt that operators can end, so we undid that.
 
 Nothing that a verifier stores can excuse a node, since the node may have come back after the snapshot. Nor can the word of one verifier that never stopped, which may have been cut off since then.
 So the wait stays, and `status` now says how many more nodes each verifier needs, and names the silent ones. The test is `status_names_the_nodes_that_starting_verifiers_wait_for`.
@@ -40,4 +40,4 @@ Take any set of nodes that is out of reach when the verifiers start.
 | 2 | Everything ran on after T. All but those nodes were then put back to T | The verifiers answer nothing |
 
 Every disk and every message is the same in both, so for each set one promise must go. We resume if the set is at most a third of the nodes that count, and wait otherwise.
-`verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last` and `verifiers_resume_although_most_nodes_died_with_them` show the two sides, and are expected to fail.
+`verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last` is expected to fail. The machine's memory does differ between the runs, unless it has rebooted, so [the wait is now rare](restart-or-restore.md).

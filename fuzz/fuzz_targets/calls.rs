@@ -20,6 +20,7 @@ use protocol::calls::{
 };
 use verifier::inspect::{Decode, Hail};
 use verifier::lanes::Commits;
+use verifier::resume::NotRestored;
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 use verifier::state::{AncestorOf, Digest, FetchParts, ListCheckpoints};
 
@@ -44,6 +45,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Collect>,
     call::<CallBack>,
     call::<AncestorOf>,
+    call::<NotRestored>,
     call::<ReadHeight>,
     call::<HasBlock>,
     call::<ShowStamp>,

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use cheat::{Treachery, corrupt};
 use futures::future::join_all;
 use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
-use protocol::calls::question::Locate;
+use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::BatchesOf;
-use protocol::{Action, Certified, Contents, LaneTerms, PlacedBatch, Profile};
+use protocol::calls::witness::LogMark;
+use protocol::{Action, Certified, Contents, LaneTerms, PlacedBatch, Profile, Signed};
 use rig::{
     BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
@@ -82,6 +83,26 @@ async fn a_verifier_whose_journal_alone_is_put_back_learns_that_from_a_witness()
         .await;
     assert_a_rebuild_finds(&rig, &files).await;
     assert!(verifiers[1..].iter().all(|it| !it.log().contains("in lanes have been rolled back")));
+}
+
+/// Its run goes on after such a snapshot, so the test signs the mark that it would have forgotten.
+#[tokio::test]
+async fn so_does_one_that_is_resumed_from_a_snapshot_with_its_memory() {
+    let rig = three_nodes().start().await;
+    let (network, files) = (rig.network(), save_some(&rig, "file").await);
+    let marks = marks_of(&rig, &rig.gateways()[0]);
+    let mark = marks.iter().find(|it| it.statement.writes > 0).unwrap();
+    let (victim, genesis) = (rig.process(&mark.author), network.genesis());
+    let key = daemon::load_key(&victim.config::<verifier::Config>().key_file).unwrap();
+    let forgotten = LogMark { writes: mark.statement.writes + 1000, ..mark.statement };
+    let sent = codec::encode(&vec![Signed::new(forgotten, &genesis.key, &key)]);
+    let cookies = net::Cookies { sent, received: <_>::default() };
+    let peer = &genesis.committee.verifiers[genesis.committee.seat_of(&victim.id).unwrap()].peer;
+    let answer = network.client().with_cookies(cookies.into()).call(peer, &Now, PATIENCE).await;
+    assert!(answer.is_err(), "it has not noticed its lost votes");
+    let has_given_up = async || victim.log().contains("in lanes have been rolled back");
+    wait_for("it to give up its journal", has_given_up).await;
+    assert_a_rebuild_finds(&rig, &files).await;
 }
 
 /// The gateway is left paused.

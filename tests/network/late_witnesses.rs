@@ -16,7 +16,7 @@ use rig::{
 
 use crate::cheating_lanes::kept;
 use crate::cheating_tails::{LONG_WINDOW_SLOTS, placed};
-use crate::rollbacks::{marks_of, swap};
+use crate::rollbacks::{marks_of, reboot_verifiers, resume, swap};
 use crate::verifiers::wait_until_it_answers;
 
 /// A lane with a receipt that the verifiers have forgotten, and whose nodes are all away.
@@ -143,6 +143,29 @@ async fn uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_sta
     assert_eq!(rig.read("after").await.unwrap(), bytes);
     let is_reported = async || rig.cli(["status"]).await.stdout.contains("cannot close");
     wait_for("`status` to report the lane", is_reported).await;
+}
+
+#[tokio::test]
+async fn a_lane_whose_nodes_are_all_away_closes_after_a_restart_or_on_the_operators_word() {
+    let profile = Profile { window_slots: LONG_WINDOW_SLOTS, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    rig.gateways()[0].stop().await;
+    let (payer, verifiers, mut lanes) = (Payer::new(&rig).await, rig.verifiers(), Vec::new());
+    for _ in 0..2 {
+        let open = async || payer.open_lane(&payer.open().await?, 0).await.ok();
+        lanes.push(wait_for_some("a lane", open).await.id);
+    }
+    join_all(verifiers.iter().chain(&rig.nodes()).map(Process::kill)).await;
+    join_all(verifiers.iter().map(Process::restart)).await;
+    assert_eq!(payer.close_lane(lanes[0]).await, kept(&[]));
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    reboot_verifiers(&rig);
+    join_all(verifiers.iter().map(Process::restart)).await;
+    for verifier in &verifiers {
+        wait_for("it to listen", async || resume(&rig, verifier).await.succeeded).await;
+    }
+    assert_eq!(payer.close_lane(lanes[1]).await, kept(&[]));
 }
 
 #[tokio::test]

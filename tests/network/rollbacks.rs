@@ -9,9 +9,10 @@ use client::{LogWitness, NoAnswer};
 use futures::future::join_all;
 use protocol::calls::history::HasBlock;
 use protocol::calls::question::{Locate, Now, SectorsOf};
-use protocol::calls::witness::LogMark;
+use protocol::calls::witness::{Awaited, ListAwaited, LogMark};
 use protocol::{Action, Committee, Peer, SecretKey, SectorId, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use verifier::resume::NotRestored;
 
 use crate::backups::{back_up, hurry_checkpoints, wait_until_first_blocks_are_gone};
 use crate::damage::three_nodes;
@@ -52,6 +53,18 @@ pub(crate) fn swap(rig: &Rig, folders: &[&str], current: &str, replacement: &str
             fs::rename(folder.with_extension(replacement), &folder).unwrap();
         }
     }
+}
+
+/// Clears what the stopped verifiers keep in their machines' memory.
+pub(crate) fn reboot_verifiers(rig: &Rig) {
+    for verifier in rig.verifiers() {
+        _ = fs::remove_file(verifier::note_file(&rig.network().genesis().key, verifier.id));
+    }
+}
+
+pub(crate) async fn resume(rig: &Rig, verifier: &Process) -> Ran {
+    let config = verifier.file("config.toml");
+    rig.cli(["verifier", "resume", "--not-restored", "--config", &config]).await
 }
 
 pub(crate) async fn wait_until_the_loss_is_reported(rig: &Rig) {
@@ -181,7 +194,6 @@ async fn verifiers_start_without_the_nodes_that_their_operators_say_are_gone() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "they wait for dead nodes")]
 async fn verifiers_that_restart_wait_for_no_node_that_was_away_already() {
     let rig = three_nodes().start().await;
     let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
@@ -192,14 +204,51 @@ async fn verifiers_that_restart_wait_for_no_node_that_was_away_already() {
     assert_they_resume_by_themselves(&rig).await;
 }
 
-/// The price of waiting for the others after a rollback, which looks the same to the verifiers.
-/// See `journal/bug-fork-while-most-nodes-were-away.md`.
 #[tokio::test]
-#[should_panic(expected = "they wait for dead nodes")]
 async fn verifiers_resume_although_most_nodes_died_with_them() {
     let rig = three_nodes().start().await;
     join_all(rig.verifiers().iter().chain(&rig.nodes()[1..]).map(Process::kill)).await;
     assert_they_resume_by_themselves(&rig).await;
+}
+
+#[tokio::test]
+async fn the_operators_word_ends_the_wait_after_a_reboot_and_covers_no_later_restore() {
+    let rig = three_nodes().start().await;
+    let (verifiers, network) = (rig.verifiers(), rig.network());
+    join_all(verifiers.iter().chain(&rig.nodes()).chain(&rig.gateways()).map(Process::kill)).await;
+    reboot_verifiers(&rig);
+    resume(&rig, &verifiers[0]).await.fails_with("start it first");
+    let wait_for_nodes = async || {
+        join_all(verifiers.iter().map(Process::restart)).await;
+        for verifier in &network.genesis().committee.verifiers {
+            let ask = || network.client().call(&verifier.peer, &ListAwaited, BRIEFLY);
+            let waits = async || matches!(ask().await, Ok(Some(Awaited::Start { .. })));
+            wait_for("it to wait for nodes", waits).await;
+            let word = network.client().call(&verifier.peer, &NotRestored, BRIEFLY).await;
+            assert!(word.is_err(), "it takes a stranger's word");
+        }
+    };
+    wait_for_nodes().await;
+    for verifier in &verifiers[..3] {
+        resume(&rig, verifier).await.ok();
+    }
+    wait_until_it_answers(&rig, &verifiers[3]).await;
+
+    copy_aside(&rig, &EVERYTHING, "snapshot").await;
+    for verifier in &verifiers {
+        let height = || verifier.metric("verifier_confirmed_height");
+        let copied = height().await;
+        wait_for("later blocks", async || height().await > copied + 1.0).await;
+    }
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap(&rig, &EVERYTHING, "latest", "snapshot");
+    wait_for_nodes().await;
+    resume(&rig, &verifiers[0]).await.fails_with("has been put back");
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap(&rig, &EVERYTHING, "snapshot", "latest");
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
 }
 
 async fn assert_they_resume_by_themselves(rig: &Rig) {
@@ -217,7 +266,8 @@ async fn do_they_resume(rig: &Rig) -> bool {
     rig::wait_for_some("the verifiers to decide", outcome).await
 }
 
-/// The price of resuming with a third of the nodes down. See the same page.
+/// The price of resuming with a third of the nodes down. See
+/// `journal/bug-fork-while-most-nodes-were-away.md`.
 #[tokio::test]
 #[should_panic(expected = "they answer from the past")]
 async fn verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last() {

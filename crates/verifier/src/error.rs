@@ -77,6 +77,21 @@ pub enum Error {
     /// A backup cannot be made or restored, for this reason.
     #[error("{0}")]
     Backup(String),
+    /// The operator's word cannot reach the verifier.
+    #[error(
+        "the verifier at {0} does not answer: {1}. This command speaks only for a verifier that is \
+         running, so start it first"
+    )]
+    NotRunning(String, net::Error),
+    /// The operator's word is contradicted by the note in this file.
+    #[error(
+        "this verifier's `secrets_dir` is older than it left it on this machine, so it has been put \
+         back, and must hear the nodes. Nothing was changed. Bring back its latest `secrets_dir`, or \
+         start the nodes. Only if what ran here last was a fork that you are undoing, stop the \
+         verifier, delete {}, and try again",
+        .0.display()
+    )]
+    PutBack(std::path::PathBuf),
     /// The secrets or the checkpoint belong to another network than the genesis.
     #[error(
         "`secrets_dir` or the checkpoint is from another network: check `network_file` and both folders"

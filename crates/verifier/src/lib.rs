@@ -5,12 +5,14 @@
 //! answers callers. [`state`] keeps checkpoints, and fetches one when ours is old or damaged.
 //! `agreement` compares each state with the other verifiers', and `publish` acts on the result.
 //! `retention` keeps a backup and every block since, and `witnesses` detects a rollback of those.
+//! `continuity` spares a start the wait for witnesses if nothing was put back.
 //! [`lanes`] votes on new batches, without consensus.
 
 mod absentees;
 mod agreement;
 pub mod backup;
 mod config;
+mod continuity;
 mod error;
 mod execute;
 pub mod inspect;
@@ -22,6 +24,7 @@ mod parcels;
 mod prove;
 mod publish;
 mod resubmit;
+pub mod resume;
 mod retention;
 pub mod rounds;
 mod run;
@@ -37,6 +40,7 @@ mod workers;
 
 pub use agreement::Divergence;
 pub use config::Config;
+pub use continuity::note_file;
 pub use error::Error;
 pub use inspect::{DecoderConfig, run_decoder};
 pub use prove::check_proof;

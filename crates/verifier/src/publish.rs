@@ -164,7 +164,8 @@ impl<'a> Publisher<'a> {
     fn release(&mut self, height: u64) -> Result<(), Error> {
         let count = self.held.partition_point(|head| head.ledger.height() <= height);
         if let Some(head) = self.held.drain(..count).next_back() {
-            self.shared.watermark.set(attestation(&head.ledger))?;
+            let state = attestation(&head.ledger);
+            self.shared.continuity.move_watermark(state, || self.shared.watermark.set(state))?;
             self.shared.witnesses.sign(&head.anchor, &self.shared.network);
             self.shared.head.send_replace(Some(Arc::new(head)));
         }

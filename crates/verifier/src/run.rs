@@ -14,6 +14,7 @@ use protocol::calls::report::GetStatus;
 use tokio::sync::{mpsc, watch};
 
 use crate::absentees::Absentees;
+use crate::continuity::{self, Continuity};
 use crate::lanes::{self, Lanes};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
@@ -52,13 +53,19 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let mut registry = daemon::registry();
     let (pulses, pulses_heard) = mpsc::channel(QUEUED_PULSES);
     let witnesses = Witnesses::open(&config.secrets_dir, &network.genesis().key)?;
+    let watermark = Watermark::open(&config.secrets_dir)?;
+    let lanes = Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?;
+    let note = continuity::note_file(&network.genesis().key, key.public());
+    let continuity = Continuity::open(note, &config.key_file, lanes.position(watermark.get()));
+    continuity::remove_litter();
     let shared = Arc::new(Shared {
         network,
         head: watch::Sender::default(),
         log: watch::Sender::default(),
-        watermark: Watermark::open(&config.secrets_dir)?,
-        lanes: Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?,
+        watermark,
+        lanes,
         witnesses,
+        continuity,
         directory: NodeDirectory::open(&config.secrets_dir),
         absentees: Absentees::default(),
         has_lost_history: false.into(),

@@ -12,6 +12,7 @@ use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
 use crate::absentees::Absentees;
+use crate::continuity::Continuity;
 use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     pub(crate) log: watch::Sender<Option<Log>>,
     pub(crate) watermark: Watermark,
     pub(crate) witnesses: Witnesses,
+    pub(crate) continuity: Continuity,
     pub(crate) lanes: Lanes,
     /// It is in `secrets_dir`, so that witnesses can be asked before there is a ledger.
     pub(crate) directory: NodeDirectory,

@@ -153,6 +153,16 @@ impl Witnesses {
         place.is_ok_and(|place| recent[place] == *mark)
     }
 
+    /// Whether this run must have signed a mark of its own in a past that it no longer has. Counting
+    /// writes is not enough, since it may have made as many others since.
+    pub(crate) fn has_forgotten(&self, mark: &LogMark) -> bool {
+        let recent = lock(&self.recent);
+        let is_too_old = recent.len() == RECENT_MARKS
+            && mark.position() <= recent[0].statement.position()
+            && mark.writes <= recent[0].statement.writes;
+        !is_too_old && recent.iter().all(|it| it.statement != *mark)
+    }
+
     /// Waits until there may be more to check. Safe to cancel.
     pub(crate) async fn added(&self) {
         self.added.notified().await;
@@ -173,7 +183,7 @@ impl Witnesses {
                 return Err(Error::Forked(mark.height));
             }
             // The block comes first, or a mark from a fork would cost every verifier its true journal.
-            if shared.lanes.lacks_writes_of(&mark, self.run) {
+            if shared.lanes.lacks_writes_of(&mark, self) {
                 let has_gone_on = executed.height().max(shared.watermark.height()) > mark.height;
                 // The mark's own run had all those writes, however many blocks it went on for.
                 if has_gone_on && self.has_served_since(mark.run) {
@@ -226,7 +236,8 @@ impl Witnesses {
 }
 
 /// Returns once we have heard from enough witnesses, or from verifiers who have. Until then we could
-/// have been rolled back, and must neither vote nor answer.
+/// have been rolled back, and must neither vote nor answer. If we know that we were not, the witnesses
+/// in reach are still asked, since this machine knows nothing of a run on another.
 pub(crate) async fn consult(shared: &Shared) {
     let is_new = shared.watermark.get().is_none() && shared.directory.listing().nodes.is_empty();
     if !is_new {
@@ -250,7 +261,7 @@ async fn consult_nodes(shared: &Shared) {
             ask_nodes(shared, nodes, &mut heard).await;
             let is_behind = shared.witnesses.height() > shared.watermark.height();
             let lacking = shared.absentees.lacking(nodes, &heard, is_behind) as u32;
-            if lacking == 0 {
+            if lacking == 0 || shared.continuity.is_unbroken() {
                 return;
             }
             let mut unheard = Vec::from_iter(nodes.iter().map(|node| node.key));
@@ -266,19 +277,28 @@ async fn consult_nodes(shared: &Shared) {
                     heard = heard.len(),
                     listed = nodes.len(),
                     "{who} in reach to show that the ledger has not been rolled back, so this \
-                     verifier answers nothing: start more nodes. If they are gone for good, stop \
-                     it, take them out of `nodes.json` in `secrets_dir`, and start it again"
+                     verifier answers nothing: start more nodes. Or, if no older copy of its \
+                     `secrets_dir` has been put back, run `lanternvault verifier resume \
+                     --not-restored`"
                 );
             }
             tokio::time::sleep(ASK_PAUSE).await;
         }
     };
-    // Peers cannot tell us that we alone were rolled back, so the nodes in reach are heard first.
+    // Neither peers nor the note can show that we alone were rolled back, so the nodes in reach are
+    // heard first.
     let peers_have_asked =
         async { tokio::join!(tokio::time::sleep(ASK_TIMEOUT), until_peers_answer(shared)) };
+    let nothing_was_lost = async {
+        tokio::time::sleep(ASK_TIMEOUT).await;
+        while !shared.continuity.is_unbroken() {
+            tokio::time::sleep(ASK_PAUSE).await;
+        }
+    };
     tokio::select! {
         () = enough_have_replied => {}
         _ = peers_have_asked => {}
+        () = nothing_was_lost => {}
     }
     *lock(&shared.witnesses.awaited) = None;
 }
@@ -325,11 +345,14 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     }
     if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
         && head.block_digest(height).await.is_none_or(|ours| ours == block)
-        && !shared.lanes.lacks_writes_of(&mark.statement, witnesses.run)
+        && !shared.lanes.lacks_writes_of(&mark.statement, witnesses)
     {
         // The witness then drops this mark, so a journal that was given up for it must be gone.
         shared.lanes.synced().await;
         return true;
+    }
+    if height > shared.watermark.height() {
+        shared.continuity.saw_a_later_mark();
     }
     witnesses.height.fetch_max(height, Ordering::Relaxed);
     shared.metrics.witnessed_height.set(witnesses.height() as i64);

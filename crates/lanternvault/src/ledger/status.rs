@@ -143,18 +143,18 @@ async fn missing_witnesses(network: &Network) -> Vec<String> {
     let list =
         |nodes: &[PublicKey]| Vec::from_iter(nodes.iter().map(|it| it.to_string())).join(" ");
     let committee = network.committee().borrow().clone();
+    const RESUME: &str = "run `verifier resume --not-restored` there if its disk was not put back";
     let warnings = committee.verifiers.iter().map(async |verifier| {
         let awaited = network.client().call(&verifier.peer, &ListAwaited, CALL_TIMEOUT).await;
         let wait = match awaited.ok()?? {
             Awaited::Start { lacking, silent, nodes } => format!(
                 "answers nothing until {lacking} of {} can show that it was not rolled back: start \
-                 them, or take any that are gone for good out of its `nodes.json`. They include {}",
+                 them, or {RESUME}. They include {}",
                 count(silent.into(), "silent node"),
                 list(&nodes)
             ),
             Awaited::Lanes { lanes, sector, nodes } => format!(
-                "cannot close {} whose nodes are all silent: start one, or evict all three if they \
-                 are gone for good. Those of sector {sector} are {}",
+                "cannot close {} whose nodes are all silent: start one, or {RESUME}. Those of sector {sector} are {}",
                 count(lanes.into(), "lane"),
                 list(&nodes)
             ),

@@ -4,6 +4,7 @@ mod backup;
 mod dashboard;
 mod gateway;
 mod node;
+mod resume;
 mod service;
 
 pub(crate) use self::dashboard::Dashboard;
@@ -22,6 +23,8 @@ pub(crate) enum Verifier {
     Ceremony(Service),
     /// Run a verifier, until interrupted.
     Run(Service),
+    /// Let a verifier that waits for nodes after a reboot go on without them.
+    Resume(resume::Resume),
     /// Write the latest checkpoint of the ledger to a file, while the verifiers run.
     Backup(backup::Create),
     /// Check every byte of a backup, and that no verifier has been replaced since it was made.
@@ -38,6 +41,7 @@ impl Verifier {
                 out.show(json!({ "network_key": key }), key)
             }
             Self::Run(service) => service.run(verifier::run).await,
+            Self::Resume(command) => command.run(out).await,
             Self::Backup(command) => command.run(out).await,
             Self::CheckBackup(command) => command.run(out).await,
             Self::Restore(command) => command.run(out),

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use consensus::Attestation;
 use daemon::{FileError, blocking, lock};
 use protocol::calls::witness::LogMark;
 use protocol::{PublicKey, SectorId};
@@ -14,8 +15,10 @@ use tokio::time::sleep;
 
 use super::journal::Journal;
 use super::{Change, Voter, recall};
+use crate::continuity::Position;
 use crate::shared::{Head, Shared};
 use crate::votes;
+use crate::witnesses::Witnesses;
 
 /// Waiting calls are woken in so many groups, by sector.
 const WAKE_GROUPS: usize = 1024;
@@ -56,6 +59,12 @@ impl Lanes {
         })
     }
 
+    /// How far the disk had come when we started, given the watermark on it.
+    pub(crate) fn position(&self, watermark: Option<Attestation>) -> Position {
+        let (journal, writes_by_run) = &self.found;
+        Position { watermark, journal: *journal, writes: writes_by_run.values().sum() }
+    }
+
     /// Nothing that `step` returns may be signed or sent before [`Self::synced`].
     pub(crate) fn step<T>(&self, step: impl FnOnce(&mut Voter) -> T) -> T {
         let mut state = lock(&self.state);
@@ -87,13 +96,15 @@ impl Lanes {
     }
 
     /// Whether a genuine mark of ours shows that the journal has lost writes.
-    pub(crate) fn lacks_writes_of(&self, mark: &LogMark, our_run: u64) -> bool {
+    pub(crate) fn lacks_writes_of(&self, mark: &LogMark, witnesses: &Witnesses) -> bool {
+        // A machine that is resumed from a snapshot with its memory goes on with the same run.
+        if mark.run == witnesses.run {
+            return witnesses.has_forgotten(mark)
+                && self.step(|voter| voter.journal() == mark.journal);
+        }
         let (id, writes_by_run) = &self.found;
         let kept = writes_by_run.get(&mark.run).copied().unwrap_or_default();
-        mark.run != our_run
-            && mark.journal == *id
-            && mark.writes > kept
-            && self.step(|voter| voter.journal() == *id)
+        mark.journal == *id && mark.writes > kept && self.step(|voter| voter.journal() == *id)
     }
 
     pub(crate) async fn give_up_journal(&self) {
@@ -124,6 +135,7 @@ pub(crate) async fn keep_synced(shared: &Arc<Shared>) -> FileError {
                 let (mut journal, began) = (lock(&lanes.journal), Instant::now());
                 journal.write(&changes)?;
                 shared.metrics.time("lane_sync", began);
+                shared.continuity.saw_journal(journal.id, journal.writes);
                 witnesses.mark_journal(journal.id, journal.writes, network);
                 lanes.synced.send_replace(count);
             }

@@ -16,11 +16,12 @@ use super::Voter;
 use crate::shared::{Head, Shared};
 use crate::witnesses::{ASK_PAUSE, WARNING_INTERVAL, ask_nodes};
 
-/// Waits for a seat, and withholds the tip of every lane that an earlier run may have voted in.
+/// Waits for a seat, and withholds the tip of every lane in which we may have lost votes.
 pub(super) async fn doubt_unclosed_lanes(shared: &Shared) {
     let mut heads = shared.head.subscribe();
     let doubt = |voter: &mut Voter, head: &Head| {
         voter.unwitnessed = head.ledger.lanes().map(|lane| lane.terms.id).collect();
+        voter.unwitnessed.retain(|&id| shared.continuity.doubts(id));
     };
     while shared.step_in_lanes(doubt).is_none() {
         _ = heads.changed().await;
@@ -39,11 +40,16 @@ pub(super) async fn hear_their_nodes(shared: &Shared) {
                 ledger.awaited_nodes(id).next().is_some()
                     && ledger.awaited_nodes(id).all(|(_, node)| !heard.contains(&node.key))
             };
-            voter.unwitnessed.retain(|id| !is_settled || is_unheard(id));
+            voter
+                .unwitnessed
+                .retain(|id| !is_settled || (shared.continuity.doubts(*id) && is_unheard(id)));
             voter.unwitnessed.clone()
         };
         let before = heard.len();
         if let Some((lanes, head)) = shared.step_in_lanes(release) {
+            // A journal that was given up must be gone before a later run can inherit our trust in it.
+            shared.lanes.synced().await;
+            shared.continuity.doubt_only(&lanes);
             shared.lanes.vote_soon();
             *lock(&shared.witnesses.awaited) = held_up(&lanes, &head.ledger).filter(|_| has_asked);
             has_asked = true;
@@ -58,7 +64,8 @@ pub(super) async fn hear_their_nodes(shared: &Shared) {
                     sector = %first.sector,
                     nodes = Vec::from_iter(nodes).join(" "),
                     "this verifier helps to close a lane from before its start only once one of the \
-                     lane's nodes answers: start one. If all three are gone for good, evict them"
+                     lane's nodes answers: start one. Or, if no older copy of its `secrets_dir` has been \
+                     put back, run `lanternvault verifier resume --not-restored`"
                 );
             }
             drop(head);

@@ -41,6 +41,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use crate::resume::NotRestored;
 use crate::rounds::{Health, Pulse};
 use crate::shared::{Head, Shared};
 use crate::state::{AncestorOf, FetchParts, ListCheckpoints};
@@ -166,6 +167,9 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route_if::<Dial>(is_treasury, |_, _, Dial(address)| async move {
             matches!(timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
         })
+        .route_if::<NotRestored>(is_operator, |desk: Arc<Desk>, _, said: NotRestored| async move {
+            said.answer(&desk.shared)
+        })
         .route_if::<Pulse>(may_pulse, |desk: Arc<Desk>, from, pulse| async move {
             let _may_be_lost = desk.shared.pulses.try_send((from, pulse));
         })
@@ -182,6 +186,10 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
 
 fn is_treasury(desk: &Arc<Desk>, key: &PublicKey) -> bool {
     desk.shared.head().is_some_and(|head| head.ledger.treasury() == *key)
+}
+
+fn is_operator(desk: &Arc<Desk>, key: &PublicKey) -> bool {
+    desk.shared.network.key().public() == *key
 }
 
 /// A liar's flood is turned away unread, or it would stall the proof runtime.

@@ -22,9 +22,12 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
     let secrets = tempfile::tempdir().unwrap();
     std::fs::write(secrets.path().join("nodes.json"), serde_json::to_vec(&[&node]).unwrap())
         .unwrap();
+    let lanes = crate::lanes::Lanes::open(secrets.path(), key(0).public(), 0).unwrap();
+    let note = secrets.path().join("note");
     let shared = Shared {
+        continuity: crate::continuity::Continuity::open(note, secrets.path(), lanes.position(None)),
         witnesses: Witnesses::open(secrets.path(), &genesis.key).unwrap(),
-        lanes: crate::lanes::Lanes::open(secrets.path(), key(0).public(), 0).unwrap(),
+        lanes,
         network: Network::new(genesis, &key(0)),
         head: <_>::default(),
         log: <_>::default(),

@@ -1,0 +1,29 @@
+# Telling a restart from a restore
+
+**The problem.** Verifiers that [might have been rolled back](bug-fork-while-most-nodes-were-away.md) waited for two thirds of the nodes, and [for one node of each open lane](bug-late-witness-of-a-lane.md). Every start might have been a rollback, so a defence against a rare disaster halted the network after ordinary crashes.
+
+**The wrong guess.** We had argued that the two cases look alike, since every disk and every message is the same. That left out the machine's memory, which gateways were already using.
+
+**The design.** Before each answer a verifier notes its watermark and the count of its journal's writes in `/dev/shm`. A run whose disk matches the note exactly has lost nothing that any witness could show.
+
+| choice | why |
+|---|---|
+| The match is exact, and not "at least as far" | A verifier may move to another machine, and come back as a snapshot from the middle of its time there |
+| The watermark is noted before and after it is written | A crash in between must match either value, and nothing else |
+| The note lists the lanes that are still in doubt | Otherwise a restore followed by a restart would end the doubt unchecked |
+| A run that does not match leaves the note alone until it answers | Bringing back the latest folders then needs no wait |
+| The note is named after the key, and not the folder | A run on a copy must outdate the original |
+| The nodes in reach are still asked | The note knows nothing of a run on another machine. A mark that is ahead erases it |
+| `verifier resume --not-restored` calls the running process | A flag in a file could be restored too, and one in `/dev/shm` may not be visible to a service in a container |
+
+| rejected | why |
+|---|---|
+| Treat the note as a witness, which stops a verifier whose disk is older | On the way back from a fork the note is the fork's, and would stop the true ledger. It only makes the command refuse |
+| Let the note expire | A crash at night would need an operator in the morning |
+| Have the devnet delete the notes | Nothing runs when its folder is removed. Each note names its key file, and any verifier that starts deletes those whose file is gone |
+
+**A snapshot with memory.** A verifier that is resumed so goes on with the same run, and used to ignore that run's marks when it looked for lost votes in lanes. Comparing counts would miss a verifier that has made as many other writes since. So it gives up its journal for any mark of its run that is not among the 4,096 which it remembers, unless the mark is older than those.
+
+**The cost.** Each block takes two writes to memory, and each write of the journal one. That has not been timed.
+
+**What remains.** A reboot clears the note, so verifiers that all lose power still wait for nodes or for their operators. An old copy on a machine that a verifier has left is vouched for until that machine reboots. If 2f+1 such copies are started with no witness in reach, they fork.
