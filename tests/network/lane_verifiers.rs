@@ -22,7 +22,7 @@ use crate::cheating_tails::{LONG_WINDOW_SLOTS, Scene, placed};
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
 use crate::repair::network_file_through;
-use crate::rollbacks::marks_of;
+use crate::rollbacks::{marks_of, reboot_verifiers};
 use crate::verifiers::wait_until_it_answers;
 
 const JOURNAL: [&str; 2] = ["secrets/lanes.sqlite", "secrets/lanes.sqlite-wal"];
@@ -221,6 +221,7 @@ async fn verifiers_whose_ledger_has_gone_on_without_their_votes_stop_until_those
     join_all(verifiers.iter().map(|it| wait_until_it_answers(&rig, it))).await;
     stop_beyond_every_mark(&rig).await;
     write(hidden);
+    reboot_verifiers(&rig);
 
     let marks = marks_of(&rig, gateway);
     join_all(verifiers.iter().chain([gateway]).map(Process::restart)).await;

@@ -136,6 +136,7 @@ async fn uploads_resume_after_an_outage_although_the_nodes_of_an_unused_lane_sta
     let mut all =
         Vec::from_iter([rig.gateways(), rig.verifiers(), rig.nodes()].into_iter().flatten());
     join_all(all.iter().map(Process::kill)).await;
+    reboot_verifiers(&rig);
     all.retain(|process| terms.seat_of(&process.id).is_none());
     join_all(all.iter().map(Process::restart)).await;
     wait_for("an upload", async || rig.s3().put(BUCKET, "after", bytes.clone()).await.is_ok())
@@ -173,6 +174,7 @@ async fn status_names_the_nodes_that_starting_verifiers_wait_for() {
     let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
     let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
     join_all(verifiers.iter().chain(&nodes[1..]).map(Process::kill)).await;
+    reboot_verifiers(&rig);
     join_all(verifiers.iter().map(Process::restart)).await;
     let status = rig.cli(["status"]).await;
     assert!(!status.succeeded);

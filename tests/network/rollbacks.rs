@@ -181,6 +181,7 @@ async fn verifiers_start_without_the_nodes_that_their_operators_say_are_gone() {
     let rig = three_nodes().start().await;
     let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
     join_all(verifiers.iter().chain(&nodes[1..]).map(Process::kill)).await;
+    reboot_verifiers(&rig);
     join_all(verifiers.iter().map(Process::restart)).await;
     wait_until_more_nodes_are_asked_for(&rig).await;
 
