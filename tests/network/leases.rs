@@ -86,6 +86,12 @@ async fn impersonate<F>(
     serve_in_place_of(verifier, router).await;
 }
 
+fn agreeing_on_history<S: Clone + Send + Sync + 'static>(router: Router<S>) -> Router<S> {
+    router
+        .route(|_, _, _: HasBlock| async { Some(true) })
+        .route(|_, _, ShowStamp(shown)| async { Some(shown) })
+}
+
 pub(crate) async fn serve_in_place_of<S: Clone + Send + Sync + 'static>(
     verifier: &Process,
     router: Router<S>,
@@ -93,7 +99,8 @@ pub(crate) async fn serve_in_place_of<S: Clone + Send + Sync + 'static>(
     let config: verifier::Config = verifier.config();
     let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
     let key = daemon::load_key(&config.key_file).unwrap();
-    tokio::spawn(net::serve(listener, &key, router, <_>::default())).abort_handle()
+    tokio::spawn(net::serve(listener, &key, agreeing_on_history(router), <_>::default()))
+        .abort_handle()
 }
 
 fn peer_of(verifier: &Process) -> Peer {
@@ -572,7 +579,7 @@ async fn a_gateway_is_not_ready_while_the_verifiers_answer_it_but_not_each_other
         let router = Router::new(()).route(confirm);
         let router = router.route(move |(), _, _: LeaseOf| std::future::ready(Some(lease)));
         let key = daemon::load_key(&config.key_file).unwrap();
-        tokio::spawn(net::serve(listener, &key, router, <_>::default()));
+        tokio::spawn(net::serve(listener, &key, agreeing_on_history(router), <_>::default()));
     }
     rig.wait_for_gateway().await;
     say.send_replace(Currency::Aged);

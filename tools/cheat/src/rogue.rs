@@ -8,9 +8,10 @@ use client::Network;
 use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
-use protocol::calls::lanes::{ExpectLane, MaskBatch, ShowLock};
+use protocol::calls::lanes::{ExpectLane, KeepReceipt, MaskBatch, ShowLock};
 use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
 use protocol::calls::tails::{FetchPad, FreePads, FreePadsBySeal, TailsOf};
+use protocol::calls::witness::RecallMark;
 use protocol::{Profile, PublicKey, ReplicaId, Stage};
 use tokio::net::TcpListener;
 
@@ -73,6 +74,8 @@ impl Rogue {
                 |(rogue, _): State, _, call| async move { rogue.node.list_roots(call) },
             )
             .route::<ExpectLane>(|_, _, _| async { Ok(()) })
+            .route::<KeepReceipt>(|_, _, _| async { Ok(()) })
+            .route::<RecallMark>(|_, _, _| async { None })
             .route::<MaskBatch>(|(rogue, trick): State, _, call: MaskBatch| async move {
                 let header = call.header.statement;
                 let committed = trick.mask(&rogue, call).await?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
+use protocol::calls::history::{HasBlock, ShowStamp};
 use protocol::calls::lanes::{Commit, EndOfLane, Open, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
@@ -30,6 +31,8 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         .route::<Now>(|Seat { party, .. }, _, _| async move {
             Some(party.when(|world| Some(Time { tick: world.tick, window: world.window })).await)
         })
+        .route::<HasBlock>(|_, _, _| async { Some(true) })
+        .route::<ShowStamp>(|_, _, ShowStamp(shown)| async { Some(shown) })
         .route::<BalanceOf>(|Seat { party, .. }, _, _| async move {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { Credits(13) } else { party.honestly(|world| world.balance).await })

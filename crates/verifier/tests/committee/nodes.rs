@@ -12,6 +12,7 @@ use protocol::calls::node::{
     Challenge, Chunks, FetchSealed, ListRoots, NodeError, Proof, Read, Roots, Target,
 };
 use protocol::calls::tails::{FetchPad, TailsOf};
+use protocol::calls::witness::RecallMark;
 use protocol::{
     Action, BatchHeader, Certified, ChainHash, Committed, Consent, Credits, LaneTerms, Locked,
     NodeOffer, PadId, PadState, PlacedBatch, ReplicaId, SealCommit, SecretKey, Signed,
@@ -146,6 +147,7 @@ impl Node {
     fn router(self: &Arc<Self>) -> Router<Arc<Self>> {
         Router::new(self.clone())
             .route(|node: Arc<Self>, _, challenge: Challenge| async move { node.prove(&challenge) })
+            .route(|_, _, RecallMark| async { None })
             .route(|node: Arc<Self>, _, _: FetchPad| async move { Ok(node.pad.clone()) })
             .route(|node: Arc<Self>, _, _: ListRoots| async move {
                 Ok(Roots { data: vec![DataRoot::of(PLAIN)], sealed: vec![node.sealed.wait().root] })

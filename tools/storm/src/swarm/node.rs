@@ -8,6 +8,7 @@ use daemon::lock;
 use proof::{LEAF_BYTES, Opening};
 use protocol::calls::lanes::{ExpectLane, MaskBatch};
 use protocol::calls::node::{Challenge, FetchSealed, ListRoots, Proof, Read, Target};
+use protocol::calls::witness::RecallMark;
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
 
@@ -46,6 +47,7 @@ pub(super) fn router(swarm: Arc<Swarm>, index: u32, tail: Arc<Tail>) -> net::Rou
     let node = Node { swarm, index, tail, cheat, slanderer, friends: Mutex::default() };
     net::Router::new(Arc::new(node))
         .route(async |node: Arc<Node>, caller, challenge| node.prove(caller, challenge).await)
+        .route(async |_, _, RecallMark| None)
         .route(async |node: Arc<Node>, _, call: MaskBatch| node.tail.mask(call))
         .route(async |node: Arc<Node>, _, ExpectLane(lane)| node.tail.expect(lane).await)
         .route(async |node: Arc<Node>, _, call: FetchSealed| node.tail.fetch_sealed(call).await)
