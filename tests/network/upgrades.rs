@@ -12,6 +12,7 @@ use client::s3::{Credentials, S3};
 use futures::future::join_all;
 use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::report::{NodeStatus, Standing, Status, Verdict};
+use protocol::calls::witness::RecallMark;
 use protocol::{Form, PublicKey, Receipt, Release, ReplicaId};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Stored, random_bytes, wait_for, wait_for_some};
 use serde::Deserialize;
@@ -53,14 +54,15 @@ async fn start(members: &[Process]) {
     join_all(members.iter().map(Process::restart)).await;
 }
 
-/// Verifiers answer nothing until they have reached most nodes. These reply that they know no call,
-/// so that they change nothing on the ledger. They last until the set is shut down.
+/// Verifiers answer nothing until they have reached most nodes. These reply only that they hold no
+/// mark, so that they change nothing on the ledger. They last until the set is shut down.
 async fn idle_nodes(rig: &Rig) -> JoinSet<()> {
     let mut nodes = JoinSet::new();
     for config in rig.nodes().iter().map(Process::config::<node::Config>) {
         let key = daemon::load_key(&config.key_file).unwrap();
         let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
-        nodes.spawn(net::serve(listener, &key, net::Router::new(()), <_>::default()));
+        let router = net::Router::new(()).route(|(), _, RecallMark| async { None });
+        nodes.spawn(net::serve(listener, &key, router, <_>::default()));
     }
     nodes
 }
@@ -329,17 +331,6 @@ async fn a_gateway_that_waits_for_the_new_rules_leaves_the_ids_of_shared_folders
     gateway.restart().await;
     wait_for_log(gateway, "is migrated once the ledger has been", 1).await;
     assert_eq!(files.map(|file| fs::read_to_string(file).unwrap()), ["theirs"; 2]);
-}
-
-#[tokio::test]
-async fn no_price_is_set_for_a_gateway_that_is_still_on_release_0_1() {
-    let (stored, _) = unpack(RESTORED);
-    let gateway = &stored.rig.gateways()[0];
-    let tenants = || fs::read(gateway.config::<gateway::Config>().tenants_file).unwrap();
-    let (before, config) = (tenants(), gateway.file("config.toml"));
-    let price = ["gateway", "price", "10", "EUR", "--per=1000000", "--config", &config];
-    stored.rig.cli(price).await.fails_with("upgrade it first");
-    assert_eq!(tenants(), before);
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ RUNS = [(3, "soak"), (4, "repair"), (3, "names"), (3, "names --postgres"), (3, "
         (2, "restore"), (2, "orphans"), (2, "returns"), (2, "index"), (2, "dark"), (3, "narrow"), (2, "bereft"), (3, "hostile"), (2, "eclipses"),
         (4, "production"), (3, "forgers"), (2, "liars"), (2, "snobs"), (2, "leaks"), (2, "botched"), (2, "impostor"), (2, "wages"),
         (2, "replay"), (2, "replay --postgres"), (2, "pruned"), (2, "rollback"), (2, "rollback --postgres"), (2, "relapse"), (2, "fork"), (2, "unwiped"), (2, "blink"),
-        (2, "reopen"), (2, "reopen --postgres"), (2, "rolling"), (2, "rolling --postgres"),
+        (2, "reopen"), (2, "reopen --postgres"),
         (2, "smudges"), (3, "shorthanded"), (3, "shorthanded --postgres"), (3, "clone"), (4, "bulk"),
         (3, "inflight"), (3, "inflight --postgres"), (3, "inflight --verifiers 7"), (2, "relayed"), (2, "signers"), (2, "journals"), (2, "newcomers"),
         (4, "regions"), (2, "ahead"), (2, "folders"), (2, "shards"), (2, "future"), (2, "locks"), (2, "encryption"), (2, "keys"),

@@ -1989,7 +1989,7 @@ def main():
     parser.add_argument("--postgres", action="store_true", help="keep the catalogue in a PostgreSQL that the run starts and harms")
     parser.add_argument("--out", metavar="DIR", help="keep the history and the logs here")
     args = parser.parse_args()
-    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "rolling", "inflight", "keys") else 1)
+    args.gateways = args.gateways or (2 if args.postgres or args.scenario in ("names", "cuts", "mayhem", "gaps", "uploads", "buckets", "cache", "safeguards", "tenants", "settings", "inflight", "keys") else 1)
     isolate()
     net = Net(args)
     say("checking", net.binary)

@@ -1,7 +1,7 @@
 """Upgrades a network one process at a time while clients write and read, after first going half way and back.
 
-It fails if an acknowledged write is lost or changed, a verdict is withdrawn, a node that was never
-stopped is faulted, or the node that stays on release 0.1 is given new work.
+It fails if an acknowledged write is lost or changed, a verdict is withdrawn, or a node that was never
+stopped is faulted.
 """
 
 import argparse
@@ -82,7 +82,6 @@ def upgrade(network: Network, old: Path, new: Path) -> None:
     network.s3.create_bucket(Bucket=BUCKET)
     load = Load(network)
     load.wait_for_writes("the start")
-    has_lanes = "(rules " in network.run("--version")
     network.wait_for_windows(2)
 
     replace(verifiers[:1], new)
@@ -91,8 +90,7 @@ def upgrade(network: Network, old: Path, new: Path) -> None:
     network.binary = new
     time.sleep(10)
     print("two upgraded:", json.loads(network.try_to_run("status", "--json").stdout)["warnings"], flush=True)
-    if has_lanes:
-        load.wait_for_writes("two verifiers upgraded")
+    load.wait_for_writes("two verifiers upgraded")
     replace(verifiers[:2], old)
     load.wait_for_writes("both gone back")
 
@@ -103,11 +101,10 @@ def upgrade(network: Network, old: Path, new: Path) -> None:
     print(f"three upgraded: the ledger answers after {time.monotonic() - began:.1f} s", flush=True)
     wait_for("the last verifier to find that it has diverged", lambda: not verifiers[3].is_running())
     replace(verifiers[3:], new)
-    if has_lanes:
-        load.wait_for_writes("the change of rules")
-        replace(verifiers[:1], old)
-        wait_for("the old release to refuse a verifier that has voted", lambda: not verifiers[0].is_running())
-        replace(verifiers[:1], new)
+    load.wait_for_writes("the change of rules")
+    replace(verifiers[:1], old)
+    wait_for("the old release to refuse a verifier that has voted", lambda: not verifiers[0].is_running())
+    replace(verifiers[:1], new)
     network.wait_for_windows(2)
     require(all(it["passed"] for it in network.verdicts()), "a node was faulted while the verifiers were upgraded")
 
@@ -129,8 +126,6 @@ def upgrade(network: Network, old: Path, new: Path) -> None:
     require(all(it in later for it in verdicts), "a verdict was withdrawn")
     require(all(it["passed"] for it in later if it["node"] == laggard["id"]), "the old node was faulted")
     status = network.status()
-    replicas = next(node["replicas"] for node in status["nodes"] if node["id"] == laggard["id"])
-    require(has_lanes or 0 < replicas <= laggard["replicas"], "the old node was given new work")
     require(all(member.is_running() for member in network.members), "a process has ended")
     failed = [it for it in later if not it["passed"]]
     print(

@@ -234,7 +234,7 @@ async fn a_catalogue_with_a_restore_to_finish_is_refused_and_left_as_it_was(site
     ] {
         raw(&site, |db| db.batch(finish).and(db.batch(unfinished)));
         let before = (structure(&site), contents(&site));
-        assert!(refusal(catalogue.migrate(now).await).contains("Run b1aef5fb"), "{unfinished}");
+        assert!(refusal(catalogue.migrate(now).await).contains("Run release 0.1"), "{unfinished}");
         assert_eq!((structure(&site), contents(&site)), before);
     }
     raw(&site, |db| db.batch(finish).and(db.batch("INSERT INTO gaps VALUES (3, 0, 1, 0, 0)")));
@@ -328,7 +328,7 @@ async fn so_does_a_bookmark_that_is_newer_than_every_other_table() {
 
 async fn an_older_or_a_newer_schema_is_refused_and_left_as_it_was(site: Site) {
     create(&site, B1AEF5FB.split("CREATE TABLE past_bookmarks").next().unwrap(), 23);
-    for (version, cause) in [(23, "before b1aef5fb"), (schema::VERSION + 1, "later release")] {
+    for (version, cause) in [(23, "before release 0.1"), (schema::VERSION + 1, "later release")] {
         raw(&site, |db| {
             db.begin_writing().and(db.change_schema("", version)).and(db.batch("COMMIT"))
         });
@@ -356,7 +356,7 @@ async fn a_torn_copy_from_before_the_tally_is_refused() {
         torn[page..][..8192].copy_from_slice(&before[page..][..8192]);
         let path = folder.path().join("catalogue.sqlite");
         std::fs::write(&path, &torn).unwrap();
-        assert!(refusal(site.writer()).contains("before b1aef5fb"));
+        assert!(refusal(site.writer()).contains("before release 0.1"));
         assert!(std::fs::read(path).unwrap() == torn);
     }
 }
@@ -372,7 +372,7 @@ async fn a_dump_from_before_the_counts_is_refused_if_a_table_has_only_some_of_it
         live_in(&site_of(&server)).await;
         server.run(uncount);
         server.restore_from(&without_a_row(&server.dump_as_inserts(), "objects"));
-        assert!(refusal(Catalogue::open(site_of(&server)).await).contains("before b1aef5fb"));
+        assert!(refusal(Catalogue::open(site_of(&server)).await).contains("before release 0.1"));
     }
 }
 
