@@ -1,6 +1,6 @@
 # A gateway of release 0.1 pays for sectors that it cannot use
 
-This bug is open.
+*This page describes the code at b08ee0dd, which has since been removed.* [Processes of release 0.1 are no longer supported](only-the-latest-release-runs-beside-us.md).
 
 **Who found it.** An independent tester, a model.
 

@@ -1,5 +1,7 @@
 # `gateway price` took a gateway of release 0.1 down
 
+*This page describes the code at b08ee0dd, which has since been removed.*
+
 **Found by** an independent tester, a model. Installing the package restarts nothing, so the command is new before the gateway is. After it had set a price, the gateway answered 503 to every lab.
 
 **The cause.** Prices are in the tenants' file, and release 0.1 refuses that file if it has a field which it does not know.

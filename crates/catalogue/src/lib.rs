@@ -199,12 +199,6 @@ impl Site {
         })
     }
 
-    /// Whether only gateways of release 0.1 have written to it. It blocks.
-    pub fn is_of_release_0_1(&self) -> Result<bool> {
-        const ITS_SCHEMA: i64 = 24;
-        Ok(!self.is_missing() && self.reader()?.schema_version()? == ITS_SCHEMA)
-    }
-
     fn is_missing(&self) -> bool {
         matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists())
     }

@@ -63,7 +63,7 @@ fn migrate(db: Db, now: Tick, is_damaged: bool) -> Result<()> {
     if must_rebuild {
         tracing::warn!(
             is_damaged,
-            "this catalogue is damaged, or is from before b1aef5fb, so it is rebuilt once"
+            "this catalogue is damaged, or is from before release 0.1, so it is rebuilt once"
         );
         let derived = tables(SCHEMA).map(|(table, _)| table);
         db.empty(&Vec::from_iter(derived.filter(|table| !KEPT_BY_A_REBUILD.contains(table))))?;
@@ -75,9 +75,9 @@ fn migrate(db: Db, now: Tick, is_damaged: bool) -> Result<()> {
 fn check_restores(db: Db, now: Tick) -> Result<()> {
     if exists(db, RESTORE_IS_UNFINISHED, (now.0 / TICKS_PER_RESTORE, TICKS_PER_RESTORE))? {
         return Err(CatalogueError::Refused(format!(
-            "it has not finished saving again what a restore of the ledger under b1aef5fb had lost. \
-             Run b1aef5fb on it until its job `restore` has nothing left to do, or put back a copy \
-             from after that. To go on with only what the ledger has, {HOW_TO_REBUILD}"
+            "it has not finished saving again what a restore of the ledger under release 0.1 had \
+             lost. Run release 0.1 on it until its job `restore` has nothing left to do, or put \
+             back a copy from after that. To go on with only what the ledger has, {HOW_TO_REBUILD}"
         )));
     }
     Ok(())
@@ -103,8 +103,8 @@ pub(crate) fn check_version(version: i64) -> Result<()> {
 /// For a catalogue with an older schema, or whose rows were never counted.
 pub(crate) fn too_old() -> CatalogueError {
     CatalogueError::Refused(format!(
-        "it is from a build before b1aef5fb, and nothing shows that it is whole. To replace it, \
-         {HOW_TO_REBUILD}"
+        "it is from a build before release 0.1, and nothing shows that it is whole. To replace \
+         it, {HOW_TO_REBUILD}"
     ))
 }
 

@@ -79,12 +79,6 @@ pub fn knows_usage(config: &Config) -> Result<bool, CatalogueError> {
     config.site().is_whole()
 }
 
-/// Whether the gateway is known to be on release 0.1, which cannot read a tenants' file with prices.
-pub async fn predates_prices(config: &Config) -> bool {
-    let site = config.site();
-    daemon::blocking(move || site.is_of_release_0_1()).await.unwrap_or(false)
-}
-
 /// Whether the catalogue has every write that was acknowledged before this call, apart from its gaps.
 ///
 /// An old copy looks like any other catalogue, and may even have the latest lease. So a gateway must

@@ -314,8 +314,6 @@ pub(crate) async fn ask_nodes(shared: &Shared, nodes: &[Peer], heard: &mut HashS
             Ok(Some(mark)) => _ = hear(shared, witness, mark).await,
             Ok(None) if shared.witnesses.has_served() => shared.absentees.note_blank(witness),
             Ok(None) => {}
-            // A node that has yet to be upgraded holds no mark.
-            Err(net::Error::Refused(net::Refusal::UnknownCall)) => {}
             Err(_) => continue,
         }
         heard.insert(witness);

@@ -8,12 +8,11 @@ use client::{Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, LaneEnd};
 use protocol::calls::question::Question;
-use protocol::calls::release::RulesInForce;
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::FreePadsBySeal;
 use protocol::{
-    Action, Effect, FOUNDING_RULES, LaneId, Peer, PublicKey, REPLICAS, Rejection, SectorId,
-    SectorInfo, TrafficClass,
+    Action, Effect, LaneId, Peer, PublicKey, REPLICAS, Rejection, SectorId, SectorInfo,
+    TrafficClass,
 };
 
 use crate::planner::Event;
@@ -45,7 +44,7 @@ pub(super) async fn open_sector(
 ) -> Event {
     let term_windows = network.genesis().profile.term_windows;
     let avoids = !shunned.is_empty() || region_of.is_some();
-    let action = match avoids && has_rules_11(network).await {
+    let action = match avoids {
         true => Action::OpenSectorAvoiding { term_windows, nodes: shunned, region_of },
         false => Action::OpenSector { term_windows },
     };
@@ -71,14 +70,7 @@ pub(super) async fn open_sector(
 }
 
 pub(super) async fn await_pads(network: &Network, sector: SectorId) {
-    if has_rules_11(network).await {
-        _ = network.submit(Action::AwaitPads(sector)).await;
-    }
-}
-
-/// Verifiers of release 0.2 leave a later transaction unanswered until it expires.
-async fn has_rules_11(network: &Network) -> bool {
-    network.ask(&RulesInForce, PROBE_TIMEOUT).await.is_ok_and(|rules| rules > FOUNDING_RULES)
+    _ = network.submit(Action::AwaitPads(sector)).await;
 }
 
 /// A sector's nodes and seal, unless it is closed or the beacon found no place for it.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use client::CertifyBatchError;
 use daemon::lock;
 use futures::future::join_all;
-use net::{Encoded, Patience, Progress, Refusal};
+use net::{Encoded, Patience, Progress};
 use proof::{Batch, PAGE_BYTES};
 use protocol::calls::lanes::{KeepReceipt, LaneError, MaskBatch, ShowLock, SignedBatch};
 use protocol::calls::node::NodeError;
@@ -249,19 +249,21 @@ impl Driver {
             return true;
         }
         let call = KeepReceipt { certificate: certificate.clone(), marks: self.network.marks() };
-        let store = async |seat: usize| {
-            match self.network.client().call(&attempt.to.nodes[seat], &call, STORE_TIMEOUT).await {
-                // A node that has yet to be upgraded fetches the certificate itself.
-                Ok(Ok(())) | Err(net::Error::Refused(Refusal::UnknownCall)) => {
-                    let stored = Event::Stored { attempt: attempt.id, seat };
-                    lock(&self.state).planner.handle(stored, self.now());
-                    true
-                }
-                Ok(Err(NodeError::Busy)) => false,
-                _ => {
-                    self.tell(Event::Unopened { attempt: attempt.id, seat });
-                    false
-                }
+        let store = async |seat: usize| match self
+            .network
+            .client()
+            .call(&attempt.to.nodes[seat], &call, STORE_TIMEOUT)
+            .await
+        {
+            Ok(Ok(())) => {
+                let stored = Event::Stored { attempt: attempt.id, seat };
+                lock(&self.state).planner.handle(stored, self.now());
+                true
+            }
+            Ok(Err(NodeError::Busy)) => false,
+            _ => {
+                self.tell(Event::Unopened { attempt: attempt.id, seat });
+                false
             }
         };
         !join_all((0..REPLICAS).map(store)).await.contains(&false)

@@ -11,7 +11,6 @@ use std::time::Duration;
 use daemon::lock;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use net::Refusal;
 use protocol::calls::verifier::ReadHeight;
 use protocol::{Committee, Peer, PublicKey, Verifier};
 use tokio::sync::OnceCell;
@@ -43,10 +42,8 @@ impl Network {
         if height == 0 || lock(&floor.reached_by).contains(&peer.key) {
             return true;
         }
-        let is_above = match self.call_verifier(peer, &ReadHeight).await {
-            Ok(theirs) => theirs >= Some(height),
-            Err(error) => matches!(error, net::Error::Refused(Refusal::UnknownCall)),
-        };
+        let theirs = self.call_verifier(peer, &ReadHeight).await;
+        let is_above = theirs.is_ok_and(|theirs| theirs >= Some(height));
         lock(&floor.reached_by).extend(is_above.then_some(peer.key));
         is_above
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use net::Refusal;
 use protocol::calls::history::{HasBlock, ShowStamp, Stamp};
 use protocol::calls::witness::LogMark;
 use protocol::{Call, Peer, Signed};
@@ -36,7 +35,7 @@ impl Network {
                 .into_iter()
                 .find(|it| said.iter().filter(|s| *s == it).count() >= one_honest)
         };
-        let ask = |block| async move { self.gather(&block, true, wait, agreed).await };
+        let ask = |block| async move { self.gather(&block, wait, agreed).await };
         let (mut open, mut contradicted) =
             (FuturesUnordered::from_iter(blocks.into_iter().map(ask)), 0);
         while (contradicted + 1..=contradicted + open.len()).contains(&too_many) {
@@ -57,15 +56,13 @@ impl Network {
             let others = held.iter().filter(is_another).map(|it| it.statement);
             (held.len() >= one_honest).then(|| others.collect())
         };
-        self.gather(&call, call.0.clone(), wait, others).await
+        self.gather(&call, wait, others).await
     }
 
-    /// Shows `settle` one answer from each verifier, and f+1, until it returns something. A verifier
-    /// of a release that lacks the call counts as having answered `if_unknown`.
-    async fn gather<A: Clone, T>(
+    /// Shows `settle` one answer from each verifier, and f+1, until it returns something.
+    async fn gather<A, T>(
         &self,
         call: &impl Call<Reply = Option<A>>,
-        if_unknown: A,
         wait: Duration,
         settle: impl Fn(&[A], usize) -> Option<T>,
     ) -> Result<T, NoAnswer> {
@@ -76,11 +73,11 @@ impl Network {
                 let (committee, mut heard) = (committees.borrow_and_update().clone(), Vec::new());
                 let mut answers = FuturesUnordered::new();
                 for verifier in &committee.verifiers {
-                    answers.push(self.answer_unless_unknown(&verifier.peer, call));
+                    answers.push(self.until_answered(&verifier.peer, call));
                 }
                 loop {
                     tokio::select! {
-                        Some(it) = answers.next() => heard.push(it.unwrap_or_else(|| if_unknown.clone())),
+                        Some(it) = answers.next() => heard.push(it),
                         _ = committees.changed() => break,
                     }
                     if let Some(settled) = settle(&heard, committee.one_honest()) {
@@ -92,16 +89,11 @@ impl Network {
         timeout(wait, Box::pin(until_settled)).await.map_err(|_| self.why_no_answer())
     }
 
-    async fn answer_unless_unknown<A>(
-        &self,
-        peer: &Peer,
-        call: &impl Call<Reply = Option<A>>,
-    ) -> Option<A> {
+    async fn until_answered<A>(&self, peer: &Peer, call: &impl Call<Reply = Option<A>>) -> A {
         loop {
             match self.client().call(peer, call, self.patience()).await {
-                Ok(Some(answer)) => return Some(answer),
+                Ok(Some(answer)) => return answer,
                 Ok(None) => {}
-                Err(net::Error::Refused(Refusal::UnknownCall)) => return None,
                 Err(_) => self.suspect_a_new_committee(),
             }
             sleep(RETRY_PAUSE).await;

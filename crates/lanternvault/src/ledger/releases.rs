@@ -5,13 +5,10 @@ use std::time::Duration;
 
 use client::Network;
 use futures::future::join_all;
-use net::Refusal;
 use protocol::calls::release::{GetRelease, NodeReleases};
 use protocol::calls::report::Status;
 use protocol::{PublicKey, Release};
 use serde::Serialize;
-
-use crate::output::count;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -27,12 +24,8 @@ impl Releases {
     pub(super) async fn of_verifiers(network: &Network) -> Self {
         let committee = network.committee().borrow().clone();
         let asked = committee.verifiers.into_iter().map(async |verifier| {
-            let release =
-                match network.client().call(&verifier.peer, &GetRelease, CALL_TIMEOUT).await {
-                    Err(net::Error::Refused(Refusal::UnknownCall)) => Release::previous(),
-                    reply => reply.ok()?,
-                };
-            Some((verifier.peer.key, release))
+            let release = network.client().call(&verifier.peer, &GetRelease, CALL_TIMEOUT).await;
+            Some((verifier.peer.key, release.ok()?))
         });
         Self {
             verifiers: join_all(asked).await.into_iter().flatten().collect(),
@@ -52,31 +45,4 @@ impl Releases {
     pub(super) fn name(&self, key: &PublicKey) -> String {
         self.verifiers.get(key).or(self.nodes.get(key)).map_or("unknown".into(), Release::to_string)
     }
-
-    /// A warning, if the verifiers are part of the way through an upgrade.
-    pub(super) fn paused(&self) -> Option<String> {
-        let behind = outdated(&self.verifiers);
-        (behind > 0 && behind < self.verifiers.len() as u64).then(|| {
-            format!(
-                "an upgrade is under way, with {} still on the previous release. Uploads and \
-                 proofs pause while neither release has 2f+1 verifiers",
-                count(behind, "verifier")
-            )
-        })
-    }
-
-    pub(super) fn outdated(&self) -> Option<String> {
-        let behind = outdated(&self.nodes);
-        (behind > 0).then(|| {
-            format!(
-                "an earlier release runs on {}. A node gets no new sectors or repairs until it \
-                 is upgraded",
-                count(behind, "node")
-            )
-        })
-    }
-}
-
-fn outdated(releases: &BTreeMap<PublicKey, Release>) -> u64 {
-    releases.values().filter(|release| release.is_outdated()).count() as u64
 }

@@ -57,7 +57,7 @@ impl ShowStatus {
                 let error = HealthError::from(error);
                 let (releases, witnesses) =
                     tokio::join!(Releases::of_verifiers(&network), missing_witnesses(&network));
-                let causes = Vec::from_iter(releases.paused().into_iter().chain(witnesses));
+                let causes = Vec::from_iter(witnesses);
                 let text = match causes.is_empty() {
                     true => "no status".into(),
                     false => format!("no status: {}", causes.join("\n")),
@@ -86,8 +86,7 @@ impl ShowStatus {
         );
         let (status, unproven) = judged?;
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
-        let warnings = warnings.chain(shareless).chain(witnesses);
-        let warnings = warnings.chain(releases.paused()).chain(releases.outdated()).collect();
+        let warnings = warnings.chain(shareless).chain(witnesses).collect();
         Ok(Report { status, releases, warnings, uploads_wait_for: self.holdup().await })
     }
 

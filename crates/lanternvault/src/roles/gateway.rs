@@ -141,10 +141,6 @@ impl SetPrice {
         let Self { amount, currency, per, from, gateway } = self;
         let (price, from) = (Price { amount, currency, per }, from.unwrap_or_else(Month::now));
         let config = gateway.read()?;
-        ensure!(
-            !gateway::predates_prices(&config).await,
-            "a price would stop this gateway, which is still on release 0.1: upgrade it first"
-        );
         // A slip of a few zeros shows in the price of a terabyte.
         let profile = daemon::read_genesis(&config.network_file)?.profile;
         let segments = (1e12 / profile.segment_bytes() as f64) as u64;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use consensus::{Anchor, Handle, Placement};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use net::Refusal;
 use protocol::Call;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -84,7 +83,7 @@ pub(crate) async fn place_by_peers(
                 consensus::placement_of_block(log, anchor, earlier_height, block).await?
                     == Placement::OffLog
             }
-            Ok(Ancestor::Deleted) | Err(net::Error::Refused(Refusal::UnknownCall)) => false,
+            Ok(Ancestor::Deleted) => false,
             Ok(Ancestor::NoSuchBlock) | Err(_) => continue,
         };
         verdicts.push(is_off_log);
