@@ -1,10 +1,9 @@
 //! Configuration, keys and data folders.
 
 use std::fs;
-use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use daemon::{DataDir, Mounts, create_key, load_key, read_config, write_atomically};
 
@@ -114,26 +113,46 @@ fn a_stamp_that_is_cut_short_is_called_damaged_and_not_another_s() {
 }
 
 #[test]
-fn a_bare_mount_point_is_told_from_a_folder_of_the_same_file_system_that_was_bound_there() {
-    let home = tempfile::tempdir().unwrap();
-    ["disk", "data"].into_iter().for_each(|it| fs::create_dir(home.path().join(it)).unwrap());
-    // The mounts are only for this child, and others reach them through `/proc`.
-    let mut shell = Command::new("unshare");
-    shell.args(["--map-root-user", "--mount", "sh", "-e"]).current_dir(&home);
-    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let folder = PathBuf::from(format!("/proc/{}/cwd/data", shell.id()));
-    let mut run = |command| {
-        writeln!(shell.stdin.as_ref().unwrap(), "{command}; echo").unwrap();
-        shell.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+fn an_empty_folder_is_used_only_on_the_mount_where_it_last_was() {
+    // The test runs itself again, with mounts of its own.
+    let Some(home) = std::env::var_os("MOUNTS_HOME").map(PathBuf::from) else {
+        let (home, mut again) = (tempfile::tempdir().unwrap(), Command::new("unshare"));
+        again.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
+        again.arg("an_empty_folder_is_used_only").env("MOUNTS_HOME", home.path());
+        let ran = again.output().unwrap();
+        let said = String::from_utf8_lossy(&ran.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{ran:?}");
     };
-    let mounts = Mounts::beside(&home.path().join("key"));
+    let run = |script: &str| {
+        let ran = Command::new("sh").args(["-ec", script]).current_dir(&home).output().unwrap();
+        assert!(ran.status.success(), "{ran:?}");
+    };
+    let mounts = Mounts::beside(&home.join("keys/key"));
+    let admits = |folder| mounts.admit(&home.join(folder), false).is_ok();
+    run("mkdir keys disk data box; mount -nt tmpfs none box; mkdir box/volume box/other");
+
     run("mount -n --bind disk data");
-    mounts.note(&folder);
+    assert!(admits("data"));
     run("umount -n data");
-    assert!(mounts.check(&folder).is_err(), "the bare mount point passes for the disk");
+    assert!(!admits("data"), "the bare mount point passes for a folder that was bound there");
     run("mount -n --bind data data");
-    assert!(mounts.check(&folder).is_err(), "it passes once it is bound onto itself");
+    assert!(!admits("data"), "it passes once it is bound onto itself");
     run("mount -n --bind disk data");
-    mounts.check(&folder).unwrap();
-    shell.wait().unwrap();
+    assert!(admits("data"));
+
+    let volumes = ["box/volume", "box/volume/inside"];
+    run("mount -nt tmpfs none disk; mount -n --bind disk box/volume");
+    assert_eq!(volumes.map(admits), [true; 2]);
+    run("umount -n box/volume disk; mount -n --bind disk box/volume");
+    assert_eq!(volumes.map(admits), [false; 2], "the host's bare mount point passes for its disk");
+    run("umount -n box/volume; mount -nt tmpfs none disk; mount -n --bind disk box/volume");
+    assert_eq!(volumes.map(admits), [true; 2], "a new disk is refused");
+
+    run("umount -n box/volume disk; mount -n --bind disk box/volume");
+    mounts.admit(&home.join(volumes[0]), true).unwrap();
+    assert!(admits(volumes[0]), "a folder that was moved with its data stays tied to its old mount");
+
+    run("mount -n --bind -o ro keys keys; mount -n --bind disk box/other");
+    assert!(!admits("box/other"), "a volume that cannot be recorded is taken on trust");
+    mounts.admit(&home.join("box/other"), true).unwrap();
 }
