@@ -419,6 +419,7 @@ These are fixed, or went with the code that had them:
 - [A returning node forfeits between two offers](bug-forfeit-between-two-offers.md)
 - [A copy of the tenants' folder was let in if rsync kept it fresh](bug-fresh-copy-of-a-shared-folder.md)
 - [A gateway started on the bare mount point of its `data_dir`](bug-gateway-started-on-its-bare-mount-point.md)
+- [A node in a container started without its disk](bug-container-started-without-its-disk.md)
 - [A lab was told that its files would be renewed while every renewal failed](bug-lab-was-not-told-of-failing-renewals.md)
 - [A last copy whose records had rotted was kept, and never used](bug-last-copy-in-quarantine.md)
 - [`put` and `get` followed a link that appeared while they ran](bug-links-that-appear-meanwhile.md)

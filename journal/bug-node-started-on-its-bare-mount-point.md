@@ -1,5 +1,7 @@
 # A node started empty on its bare mount point
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](bug-container-started-without-its-disk.md) has the rule that replaced it.
+
 **Who found it.** The project's own record [admitted it](bug-hosts-paths-and-mounts.md), and an independent tester, a model, reproduced it.
 
 **How it showed.** A node's `data_dir` was the mount point itself. Started without its disk, it took the folder for a new disk, went unpaid, and refilled onto the file system underneath.

@@ -333,6 +333,12 @@ async fn a_gateway_does_not_start_on_its_bare_mount_point_either() {
     assert_needs_its_disk(&rig, &rig.gateways()[0], "gateway", "spool").await;
 }
 
+#[tokio::test]
+async fn a_verifier_does_not_start_on_its_bare_mount_point_either() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    assert_needs_its_disk(&rig, &rig.verifiers()[0], "verifier", "STAMP").await;
+}
+
 async fn assert_needs_its_disk(rig: &Rig, member: &Process, role: &str, first_file: &str) {
     assert_needs(another_file_system(member).path(), rig, member, role, first_file).await;
 }

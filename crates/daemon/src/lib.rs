@@ -29,7 +29,7 @@ pub use keys::{create_key, load_key};
 pub use lock::lock;
 pub use metrics::{registered, registry, serve_metrics};
 pub use mounts::Mounts;
-pub use paths::{is_mount_point, refuse_tilde};
+pub use paths::{has_files, is_mount_point, refuse_tilde};
 pub use pid_file::PidFile;
 pub use process::{
     Priority, init_logs, lower_thread_priority, raise_open_files_limit, stop_signal,

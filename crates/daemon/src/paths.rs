@@ -25,3 +25,8 @@ pub fn is_mount_point(folder: &Path) -> io::Result<bool> {
     let attributes = statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())?.stx_attributes;
     Ok(attributes.contains(StatxAttributes::MOUNT_ROOT) && folder.canonicalize()? != Path::new("/"))
 }
+
+/// Whether this is a folder with anything in it.
+pub fn has_files(folder: &Path) -> bool {
+    folder.read_dir().is_ok_and(|mut entries| entries.next().is_some())
+}

@@ -75,12 +75,14 @@ impl Config {
     /// Fails if `shared_dir` is unused only because its file system is not mounted.
     pub(crate) fn check_shared_dir_is_mounted(&self) -> Result<(), FileError> {
         let Some(folder) = &self.shared_dir else { return Ok(()) };
-        check_mounted(folder, OWNER_FILE, &Mounts::beside(&self.data_dir.join("shared")))
+        Mounts::beside(&self.data_dir.join("shared")).admit(folder, folder.join(OWNER_FILE).exists())
     }
 
-    /// The same for `data_dir`.
+    /// The same for `data_dir` and `access_log_dir`.
     pub(crate) fn check_data_dir_is_mounted(&self) -> Result<(), FileError> {
-        check_mounted(&self.data_dir, "spool", &Mounts::beside(&self.key_file))
+        let mounts = Mounts::beside(&self.key_file);
+        mounts.admit(&self.data_dir, self.data_dir.join("spool").exists())?;
+        self.access_log_dir.iter().try_for_each(|it| mounts.admit(it, daemon::has_files(it)))
     }
 
     /// Whether `shared_dir` is this owner's, as it becomes if it is nobody's yet. A gateway deletes
@@ -92,14 +94,6 @@ impl Config {
     pub(crate) fn is_alone(&self) -> bool {
         self.shared_dir.is_none() && self.postgres.is_none()
     }
-}
-
-fn check_mounted(folder: &Path, sign_of_use: &str, mounts: &Mounts) -> Result<(), FileError> {
-    if !folder.join(sign_of_use).exists() {
-        mounts.check(folder)?;
-    }
-    mounts.note(folder);
-    Ok(())
 }
 
 /// Returns what the first writer wrote.

@@ -101,7 +101,12 @@ impl Config {
             )?;
         }
         self.decoders.iter().try_for_each(|decoder| check_peer(decoder, "decoders"))?;
-        self.check_folders()
+        self.check_folders()?;
+        let mounts = daemon::Mounts::beside(&self.key_file);
+        for folder in [&self.secrets_dir, &self.data_dir] {
+            mounts.admit(folder, daemon::has_files(folder))?;
+        }
+        Ok(())
     }
 
     fn check_folders(&self) -> Result<(), Error> {

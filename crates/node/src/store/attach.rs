@@ -22,9 +22,6 @@ use crate::DiskConfig;
 /// The table of a full hard disk takes a few seconds to read.
 const LOAD_PATIENCE: Duration = Duration::from_secs(15);
 
-/// A slow disk is still being read when the next one is, and they share one record of mounts.
-static NOTING: Mutex<()> = Mutex::new(());
-
 /// What marks a folder as this node's, so that it never takes another's disk for an empty one.
 #[derive(Debug, Clone)]
 pub struct Stamp {
@@ -195,15 +192,11 @@ impl Store {
     fn loader(&self, config: DiskConfig) -> impl FnOnce() -> Result<Loaded, OpenError> + use<> {
         let (stamp, mounts, layout) = (self.stamp.clone(), self.mounts.clone(), self.layout);
         move || {
-            if let Some(mounts) = mounts.as_ref().filter(|_| !Files::are_in(&config.path)) {
-                mounts.check(&config.path)?;
-            }
-            let folder = stamp.claim(&config.path)?;
             // Before the table, so that a kill leaves none on a disk that is not recorded.
             if let Some(mounts) = mounts {
-                let _one_at_a_time = lock(&NOTING);
-                mounts.note(&config.path);
+                mounts.admit(&config.path, Files::are_in(&config.path))?;
             }
+            let folder = stamp.claim(&config.path)?;
             let table_error = |error| OpenError::Table(config.path.display().to_string(), error);
             let disk = Disk::open(folder, layout, config.segments(&layout)).map_err(table_error)?;
             let mut records = Vec::new();
