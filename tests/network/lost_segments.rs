@@ -289,9 +289,9 @@ async fn is_resealed_in_place(dead_holders: usize) {
     let scene = Scene::start(Setup { profile, nodes: 3, ..Setup::default() }).await;
     let (rig, [node, others @ ..]) = (&scene.rig, &scene.first_holders);
     let slot_bytes = Layout::new(rig.profile().segment_bytes()).unwrap().stored_bytes() as u64;
-    // One pad, which takes two slots.
+    // One pad, which takes three slots.
     node.reconfigure(|config: &mut node::Config| {
-        (config.pads, config.capacity_bytes) = (Some(1), u64::from(SEGMENTS + 3) * slot_bytes);
+        (config.pads, config.capacity_bytes) = (Some(1), u64::from(SEGMENTS + 4) * slot_bytes);
     })
     .await;
     wait_for("its smaller offer", async || {

@@ -600,7 +600,7 @@ def term(net):
     kill(net.gateways)  # A gateway saves its buckets' entries again for as long as it runs.
     took = until(lambda: net.sure_status()["sectors"] == 0, 30 * net.window_s, 1)
     time.sleep(3 * net.window_s)
-    left = sum(disk_bytes(node.data) - disk_bytes(node.data / "pads-1") for node in net.nodes)
+    left = sum(disk_bytes(node.data) - disk_bytes(node.data / "pads-1") - disk_bytes(node.data / "spare-pads-1") for node in net.nodes)
     net.claim("frees", took < math.inf and left < len(net.nodes) * net.profile["segment_bytes"], f"no sector after {took} s more; {left} bytes on the nodes, apart from pads")
     net.reset_catalogue()
     start(net.gateways)

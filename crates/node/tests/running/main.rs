@@ -337,7 +337,7 @@ impl Member {
             key_file,
             network_file: folder.path().join("network.json"),
             data_dir: folder.path().join(number.to_string()),
-            capacity_bytes: 10 << 20,
+            capacity_bytes: 15 << 20,
             listen,
             public_address: None,
             metrics_listen: None,

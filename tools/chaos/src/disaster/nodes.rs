@@ -168,8 +168,8 @@ pub(super) async fn fill_and_lose_a_region(mut scene: Scene<'_>) -> Result<()> {
         scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
     let fullest = status.nodes.iter().map(|node| node.segments).max().unwrap_or(0);
     let capacity_segments = fullest * 3 / 2 + 12 * u64::from(profile.sector_segments);
-    // A node sets aside two segments' room for each pad.
-    let capacity_segments = capacity_segments + 2 * u64::from(profile.max_pads);
+    // A node sets aside three segments' room for each pad.
+    let capacity_segments = capacity_segments + 3 * u64::from(profile.max_pads);
     let capacity_bytes =
         capacity_segments * Layout::new(profile.segment_bytes())?.stored_bytes() as u64;
     for node in scene.running_nodes() {
