@@ -26,5 +26,10 @@
 - A copy was made once and never checked, so one that a power cut had torn stayed so. The node now checks them all at its start and one at a time afterwards, and makes any that is damaged or missing.
   The test is `a_spare_pad_that_is_torn_or_missing_is_made_again`.
 
-**What remains.** On a first disk with under four free segments for each pad, some pads still have no copy while batches fill over half of their room. `nor_does_it_on_a_disk_that_is_nearly_full` is expected to fail.
-Rot in both copies still costs a window, as rot in the batch itself does.
+**The second fix.** On a first disk with under four free segments for each pad, some pads still had no copy. Borrowing room was the mistake: it also made a node write a whole copy for every lane, which is three more disk bytes for each byte saved, and far more for a lane that is nearly empty.
+The copy is now written and synced once, with the pad, in room that is set aside, and a pad is not offered without it. That deleted the two thresholds, the trimming and the lock around half-written copies. A pad of an earlier release gets its copy just after the node starts.
+The option had been rejected above because every node would lend fewer pads. That was wrong: the quarter of the disk limits pads only on a disk of a few GB. The test is `nor_does_it_on_a_disk_that_is_nearly_full`.
+
+Reading the code showed one more hole. A node that started without a pad's file deleted the spare as an orphan. The spare now stands in for the pad, and the test is `nor_does_it_if_the_node_starts_without_the_pad`.
+
+**What remains.** Rot in both copies still costs a window, as rot in the batch itself does.

@@ -60,7 +60,9 @@ impl Mounts {
                 );
                 return Err(FileError::new(folder, problem));
             }
-            (Err(error), _) => tracing::warn!(%error, %file, "cannot record where a disk is mounted"),
+            (Err(error), _) => {
+                tracing::warn!(%error, %file, "cannot record where a disk is mounted")
+            }
         }
         Ok(())
     }
@@ -91,7 +93,9 @@ impl Mount {
         let id = absolute(path).ok()?.ancestors().find_map(stat)?.stx_mnt_id.to_string();
         let table = fs::read("/proc/self/mountinfo").ok()?;
         String::from_utf8_lossy(&table).lines().find_map(|line| {
-            let [own, _, _, root, at, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
+            let [own, _, _, root, at, ..] = Vec::from_iter(line.split(' '))[..] else {
+                return None;
+            };
             (own == id).then(|| Self { at: at.into(), root: root.into() })
         })
     }

@@ -150,7 +150,10 @@ fn an_empty_folder_is_used_only_on_the_mount_where_it_last_was() {
 
     run("umount -n box/volume disk; mount -n --bind disk box/volume");
     mounts.admit(&home.join(volumes[0]), true).unwrap();
-    assert!(admits(volumes[0]), "a folder that was moved with its data stays tied to its old mount");
+    assert!(
+        admits(volumes[0]),
+        "a folder that was moved with its data stays tied to its old mount"
+    );
 
     run("mount -n --bind -o ro keys keys; mount -n --bind disk box/other");
     assert!(!admits("box/other"), "a volume that cannot be recorded is taken on trust");

@@ -75,7 +75,8 @@ impl Config {
     /// Fails if `shared_dir` is unused only because its file system is not mounted.
     pub(crate) fn check_shared_dir_is_mounted(&self) -> Result<(), FileError> {
         let Some(folder) = &self.shared_dir else { return Ok(()) };
-        Mounts::beside(&self.data_dir.join("shared")).admit(folder, folder.join(OWNER_FILE).exists())
+        Mounts::beside(&self.data_dir.join("shared"))
+            .admit(folder, folder.join(OWNER_FILE).exists())
     }
 
     /// The same for `data_dir` and `access_log_dir`.

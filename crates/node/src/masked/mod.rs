@@ -29,10 +29,8 @@ const PADS_FOLDER: &str = "pads-1";
 const SPARE_PADS_FOLDER: &str = "spare-pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
 const CERTIFICATES_FOLDER: &str = "certificates-1";
-/// Every pad in use keeps its spare copy while the disk has this many free segments for each pad.
-const FREE_PER_SPARE: u64 = 2;
-/// It takes more to make them, or the copies themselves would use that room up, and be deleted again.
-const FREE_PER_NEW_SPARE: u64 = 4;
+/// A pad takes room for itself, its spare copy and the pages that it masks.
+pub(crate) const SEGMENTS_PER_PAD: u64 = 3;
 
 /// A node's pads, and the batches that are masked with them.
 pub(crate) struct MaskedStore {
@@ -110,13 +108,14 @@ impl MaskedStore {
     /// that the room offered to the ledger does not change with each batch.
     pub(crate) fn reserved_segments(&self) -> u64 {
         let pads = self.pads.keys().len() as u64;
-        pads + pads.max(self.batch_segments())
+        pads * SEGMENTS_PER_PAD + self.batch_segments().saturating_sub(pads)
     }
 
     /// Tells the store how much room that is now.
     pub(crate) fn set_room_aside(&self) {
         let written = self.batches.size_bytes() / self.layout.segment_bytes() as u64;
-        let unwritten_segments = (self.pads.keys().len() as u64).saturating_sub(written);
+        let unwritten_segments = (self.pads.keys().len() as u64).saturating_sub(written)
+            + self.pads.without_spare().len() as u64;
         self.store.set_aside(SetAside { segments: self.reserved_segments(), unwritten_segments });
     }
 
@@ -125,29 +124,20 @@ impl MaskedStore {
         self.batch_segments() > self.pads.keys().len() as u64
     }
 
-    /// Makes a spare copy of a pad that has begun to mask batches.
-    pub(crate) fn keep_spare_pad(&self, key: PadKey) -> io::Result<()> {
-        self.trim_spare_pads();
-        self.pads.keep_spare(key, self.room_for_spares(FREE_PER_NEW_SPARE))
+    /// Makes the spare copies that are missing or damaged, first those that batches depend on.
+    pub(crate) fn tend_spare_pads(&self) -> io::Result<()> {
+        let in_use = self.batches.pads_in_use();
+        for key in self.pads.without_spare().into_iter().sorted_by_key(|it| !in_use.contains(it)) {
+            // A pad that is damaged gets its spare when it is sealed again.
+            if let Ok(bytes) = self.store.read_beside(false, || self.pads.read_whole(key)) {
+                self.put_spare_pad(key, &bytes)?;
+            }
+        }
+        Ok(())
     }
 
-    /// Deletes the spare copies that are in the way or of no use, and makes those that are missing.
-    pub(crate) fn tend_spare_pads(&self) {
-        self.trim_spare_pads();
-        let most = self.room_for_spares(FREE_PER_NEW_SPARE);
-        self.batches.pads_in_use().into_iter().for_each(|key| _ = self.pads.keep_spare(key, most));
-    }
-
-    fn trim_spare_pads(&self) {
-        self.pads.trim_spares(|| self.batches.pads_in_use(), self.room_for_spares(FREE_PER_SPARE));
-    }
-
-    /// Spare copies only borrow room: that which is set aside for batches, or the disk's own if it
-    /// has so many free segments for each pad.
-    fn room_for_spares(&self, free_per_pad: u64) -> usize {
-        let pads = self.pads.keys().len();
-        let has_room = self.store.first_space().free_segments >= free_per_pad * pads as u64;
-        if has_room { pads } else { pads.saturating_sub(self.batch_segments() as usize) }
+    fn put_spare_pad(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
+        self.store.write_beside(bytes.len(), || self.pads.put_spare(key, bytes))
     }
 
     fn batch_segments(&self) -> u64 {
@@ -182,9 +172,10 @@ impl MaskedStore {
             .ok_or(StoreError::Rotten)
     }
 
-    /// Keeps a newly sealed pad in place of any damaged one, and returns once it is durable.
+    /// Keeps a newly sealed pad and its spare in place of any damaged ones, and returns once both are durable.
     pub(crate) fn put_pad(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
-        self.store.write_beside(bytes.len(), || self.pads.put(key, bytes))
+        self.store.write_beside(bytes.len(), || self.pads.put(key, bytes))?;
+        self.put_spare_pad(key, bytes)
     }
 
     /// Masks a saved batch again, and checks the result.

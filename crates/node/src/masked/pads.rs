@@ -1,13 +1,13 @@
 //! Pads on disk, one to a file. A pad can always be sealed again, so losing one loses no data.
 //!
-//! But that takes longer than a deadline, and every opening of a batch shows a page of its pad. So a
-//! pad in use has a spare copy, which is never synced, and is read only if the pad fails.
+//! But that takes longer than a deadline, and every opening of a batch shows a page of its pad. So
+//! each pad is written with a spare copy, which is read only if the pad fails.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
 use proof::{CHUNK_BYTES, DataRoot, DataTree, PAGE_BYTES, PageTree, RangeDigest, RangeProof};
@@ -49,11 +49,16 @@ struct Pad {
     offset: usize,
     /// A damaged pad may still have sound pages, which can be read until it is replaced.
     is_damaged: bool,
+    has_spare: bool,
     /// Kept from the first use on, so that no proof waits for the whole pad to be read.
     pages: Arc<OnceLock<PageTree>>,
 }
 
 impl Pad {
+    fn new(root: DataRoot, offset: usize) -> Self {
+        Self { root, offset, is_damaged: false, has_spare: false, pages: Arc::default() }
+    }
+
     fn read_whole(&self, key: PadKey, path: &Path) -> Result<Vec<u8>, StoreError> {
         let bytes = file::read_at(path, self.offset, key.seal.segment_bytes())?;
         (DataRoot::of(&bytes) == self.root).then_some(bytes).ok_or(StoreError::Rotten)
@@ -67,10 +72,6 @@ pub(crate) struct PadStore {
     quarantine: Quarantine,
     pads: Mutex<HashMap<PadKey, Pad>>,
     spares_folder: PathBuf,
-    /// The pads that have a spare copy, oldest first.
-    spares: Mutex<Vec<PadKey>>,
-    /// Shared by those who write a spare copy, so that none is taken for torn while it is half done.
-    copying: RwLock<()>,
     /// The most recently used first.
     trees: Mutex<VecDeque<(PadKey, Arc<DataTree>)>>,
 }
@@ -88,8 +89,6 @@ impl PadStore {
             quarantine,
             pads: Mutex::default(),
             spares_folder,
-            spares: Mutex::default(),
-            copying: RwLock::default(),
             trees: Mutex::default(),
         }
     }
@@ -101,12 +100,24 @@ impl PadStore {
                 tracing::error!(%error, path = %path.display(), "cannot read a pad");
             }
         }
-        let (mut keys, found) = (self.keys(), file::list(&self.spares_folder)?);
-        keys.retain(|&key| found.contains(&self.spare_path(key)));
-        let is_orphan = |path: &&PathBuf| keys.iter().all(|&key| self.spare_path(key) != **path);
-        found.iter().filter(is_orphan).for_each(|path| file::remove(path));
-        *lock(&self.spares) = keys;
+        file::list(&self.spares_folder)?.iter().for_each(|path| self.load_spare(path));
         Ok(())
+    }
+
+    /// A spare whose pad is gone stands in for it, until that is sealed again.
+    fn load_spare(&self, path: &Path) {
+        let is_whole = |offset| file::size_bytes(path).ok() == Some(offset + self.segment_bytes);
+        match self.read_header(path) {
+            Ok(Some((Header { key, root }, offset)))
+                if path == self.spare_path(key) && is_whole(offset) =>
+            {
+                let lost = Pad { is_damaged: true, ..Pad::new(root, offset) };
+                lock(&self.pads).entry(key).or_insert(lost).has_spare = true;
+            }
+            // Its pages may still be sound where its pad's are not.
+            _ if self.keys().into_iter().any(|key| path == self.spare_path(key)) => {}
+            _ => file::remove(path),
+        }
     }
 
     fn load(&self, path: &Path) -> io::Result<()> {
@@ -116,8 +127,7 @@ impl PadStore {
         }
         match self.read_header(path)? {
             Some((Header { key, root }, offset)) if path == self.path(key) => {
-                lock(&self.pads)
-                    .insert(key, Pad { root, offset, is_damaged: false, pages: Arc::default() });
+                lock(&self.pads).insert(key, Pad::new(root, offset));
                 Ok(())
             }
             _ => self.quarantine.take(path),
@@ -151,10 +161,7 @@ impl PadStore {
         let frame = file::frame(&Header { key, root });
         file::ensure_folder(&self.folder)?;
         daemon::write_atomically(&self.path(key), &[&frame, bytes].concat())?;
-        lock(&self.pads).insert(
-            key,
-            Pad { root, offset: frame.len(), is_damaged: false, pages: Arc::default() },
-        );
+        lock(&self.pads).insert(key, Pad::new(root, frame.len()));
         let replaced = self.quarantine.files(&format!("{}.", name(key)));
         replaced.iter().flatten().for_each(|path| file::remove(path));
         Ok(())
@@ -162,53 +169,38 @@ impl PadStore {
 
     pub(crate) fn remove(&self, key: PadKey) {
         lock(&self.pads).remove(&key);
+        file::remove(&self.spare_path(key));
         file::remove(&self.path(key));
     }
 
-    /// Makes a spare copy of a pad, unless there are `most` already.
-    pub(super) fn keep_spare(&self, key: PadKey, most: usize) -> io::Result<()> {
-        let (_copying, mut spares) = (self.copying.read(), lock(&self.spares));
-        if spares.contains(&key) || spares.len() >= most {
-            return Ok(());
-        }
-        spares.push(key);
-        drop(spares);
-        // `fs::copy` may share the blocks, and so their rot.
-        let copy = |()| std::fs::write(self.spare_path(key), std::fs::read(self.path(key))?);
-        file::ensure_folder(&self.spares_folder)
-            .and_then(copy)
-            .inspect_err(|_| self.drop_spare(key))
+    /// The pads whose spare copy is missing or damaged. None of them may be offered.
+    pub(crate) fn without_spare(&self) -> HashSet<PadKey> {
+        lock(&self.pads).iter().filter(|(_, pad)| !pad.has_spare).map(|(&key, _)| key).collect()
     }
 
-    /// Deletes a spare copy that is damaged. Beside a pad that is damaged too, its sound pages count.
+    /// Writes the bytes again, since a copy of the file may share its blocks, and so their rot.
+    pub(super) fn put_spare(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
+        let Some(root) = lock(&self.pads).get(&key).map(|pad| pad.root) else { return Ok(()) };
+        file::ensure_folder(&self.spares_folder)?;
+        let frame = file::frame(&Header { key, root });
+        daemon::write_atomically(&self.spare_path(key), &[&frame, bytes].concat())?;
+        let is_held = lock(&self.pads).get_mut(&key).map(|pad| pad.has_spare = true).is_some();
+        if !is_held {
+            file::remove(&self.spare_path(key));
+        }
+        Ok(())
+    }
+
+    /// Notes whether a pad's spare copy is damaged.
     pub(crate) fn scrub_spare(&self, key: PadKey) {
-        let has_spare = lock(&self.spares).contains(&key);
-        let pad = lock(&self.pads).get(&key).cloned().filter(|_| has_spare);
-        let Some(pad) = pad else { return };
-        let is_damaged = || pad.read_whole(key, &self.spare_path(key)).is_err();
-        if is_damaged()
-            && self.read_whole(key).is_ok()
-            && let Ok(_alone) = self.copying.try_write()
-            && is_damaged()
-        {
-            self.drop_spare(key);
+        let pad = lock(&self.pads).get(&key).cloned();
+        if pad.is_some_and(|pad| pad.read_whole(key, &self.spare_path(key)).is_err()) {
+            self.lose_spare(key);
         }
     }
 
-    fn drop_spare(&self, key: PadKey) {
-        let mut spares = lock(&self.spares);
-        spares.retain(|&it| it != key);
-        file::remove(&self.spare_path(key));
-    }
-
-    /// Deletes the spare copies of pads that are not `in_use`, and the newest beyond `most`.
-    pub(super) fn trim_spares(&self, in_use: impl FnOnce() -> HashSet<PadKey>, most: usize) {
-        let mut spares = lock(&self.spares);
-        let in_use = in_use();
-        let mut surplus = Vec::from_iter(spares.extract_if(.., |key| !in_use.contains(key)));
-        let kept = most.min(spares.len());
-        surplus.extend(spares.drain(kept..));
-        surplus.into_iter().for_each(|key| file::remove(&self.spare_path(key)));
+    fn lose_spare(&self, key: PadKey) {
+        lock(&self.pads).entry(key).and_modify(|pad| pad.has_spare = false);
     }
 
     /// Some chunks of a pad, checked against its root, and their proof.
@@ -252,10 +244,13 @@ impl PadStore {
         self.noting_damage(key, |pad| pad.read_whole(key, &self.path(key)))
     }
 
-    /// Marks the pads whose files have vanished as damaged.
+    /// Marks the pads and spare copies whose files have vanished as damaged.
     pub(crate) fn check_presence(&self) {
         for key in self.keys() {
             let _ = self.noting_damage(key, |_| Ok(self.path(key).metadata()?));
+            if !self.spare_path(key).exists() {
+                self.lose_spare(key);
+            }
         }
     }
 

@@ -96,13 +96,7 @@ impl TailKeeper {
         };
         lane.commit(header.index, sign).await?;
         log_stage(header.lane, header.index, "signed");
-        let (masked, pad) = (self.masked.clone(), lane.pad());
         tokio::spawn(self.carry(lane, header.index));
-        if header.index == 0
-            && let Err(error) = blocking(move || masked.keep_spare_pad(pad)).await
-        {
-            tracing::warn!(pad = %pad.id, %error, "cannot keep a spare copy of a pad");
-        }
         Ok(())
     }
 
@@ -231,7 +225,8 @@ impl TailKeeper {
     /// During a change of seal, a node has pads of two kinds.
     pub(crate) fn free_pads_by_seal(&self) -> Vec<(seal::Params, u32)> {
         let may_lend = !self.are_checks_behind() && !self.store.is_first_disk_read_only();
-        let (listing, sound) = (self.listing().unwrap_or_default(), self.masked.pads.sound());
+        let (listing, mut sound) = (self.listing().unwrap_or_default(), self.masked.pads.sound());
+        self.masked.pads.without_spare().iter().for_each(|key| _ = sound.remove(key));
         let count = |seal| {
             let free =
                 listing.pads.iter().filter(|it| it.state == PadState::Free && it.seal == seal);

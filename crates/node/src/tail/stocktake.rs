@@ -47,6 +47,8 @@ pub(super) struct Stocktake {
     pub(super) held: HashSet<PadKey>,
     /// Those of them that are not damaged.
     pub(super) sound: HashMap<PadKey, DataRoot>,
+    /// Those of them that have no spare copy.
+    pub(super) without_spare: HashSet<PadKey>,
     /// The pads that batches on the disk are masked with.
     pub(super) in_use: HashSet<PadKey>,
     pub(super) under_way: HashMap<PadKey, Chore>,
@@ -129,7 +131,7 @@ impl Stocktake {
             let is_useful = key.seal == *seal && !listed_seals.contains_key(&key.id);
             match self.sound.get(key) {
                 Some(&root) if is_useful && places.next().is_some() => {
-                    Some((*key, Chore::Offer(root)))
+                    (!self.without_spare.contains(key)).then_some((*key, Chore::Offer(root)))
                 }
                 _ => (!self.in_use.contains(key)).then_some((*key, Chore::Delete)),
             }
@@ -202,6 +204,7 @@ mod tests {
             is_seal_settled: false,
             held: (0..pads).map(key).collect(),
             sound: (0..pads).map(|id| (key(id), ROOT)).collect(),
+            without_spare: HashSet::new(),
             in_use: (0..lent).map(key).collect(),
             under_way: HashMap::new(),
             limit: 64,
@@ -274,6 +277,13 @@ mod tests {
     fn pads_that_the_ledger_has_forgotten_are_offered_again() {
         let forgotten = Stocktake { ledger: Some((Vec::new(), OLD)), ration: 8, ..with_pads(8, 3) };
         assert_eq!((count(&forgotten, Chore::Offer(ROOT)), forgotten.chores().len()), (8, 8));
+    }
+
+    #[test]
+    fn a_pad_without_its_spare_is_kept_but_not_offered() {
+        let (ledger, without_spare) = (Some((Vec::new(), OLD)), [key(7)].into());
+        let stocktake = Stocktake { ledger, without_spare, ration: 8, ..with_pads(8, 0) };
+        assert_eq!((count(&stocktake, Chore::Offer(ROOT)), stocktake.chores().len()), (7, 7));
     }
 
     #[test]

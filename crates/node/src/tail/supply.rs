@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::TailKeeper;
 use super::stocktake::{Chore, SHORTAGE_PARTS, Stocktake};
-use crate::masked::PadKey;
+use crate::masked::{PadKey, SEGMENTS_PER_PAD};
 use crate::seal_queue::Order;
 use crate::store::StoreError;
 
@@ -28,7 +28,7 @@ const SCRUB_PAUSE_SLOTS: u32 = 4;
 const PROBE_PAUSE_SLOTS: u32 = 4;
 /// While pads are short, a batch waits this long for segments that are being filled.
 const FILLING_SLOTS: u32 = 3;
-/// Pads and the pages that they mask take at most one part in this many of the first disk.
+/// Pads, their spares and the pages that they mask take at most one part in this many of the first disk.
 const DISK_PARTS: u64 = 4;
 /// A batch of pads that each take longer than this would add a second or more to a receipt.
 const QUICK_SEAL: Duration = Duration::from_millis(500);
@@ -124,7 +124,8 @@ impl TailKeeper {
         let space = blocking(move || store.first_space()).await;
         let reserved = self.masked.reserved_segments();
         let share = (space.used_segments + space.free_segments + reserved) / DISK_PARTS;
-        let room_segments = share.max(2).saturating_sub(reserved).min(space.free_segments / 2);
+        let room_segments =
+            share.max(SEGMENTS_PER_PAD).saturating_sub(reserved).min(space.free_segments / 2);
         let (ration, seal_time, spare_lanes) = {
             let plan = self.queue.plan();
             (plan.idle_ration(&seal, self.pad_limit), plan.cpu_time(&seal, 1), plan.spare_lanes())
@@ -137,12 +138,13 @@ impl TailKeeper {
             is_seal_settled: seal_since.elapsed() > self.profile().window() * SEAL_CHANGE_WINDOWS,
             held: self.masked.pads.keys().into_iter().collect(),
             sound: self.masked.pads.sound(),
+            without_spare: self.masked.pads.without_spare(),
             in_use: self.masked.batches.pads_in_use(),
             under_way,
             limit: self.current_pad_limit(),
             retired: self.listing().map_or(0, |it| it.segments.len() - self.seated(&it).count()),
             ration,
-            room: (room_segments / 2) as usize,
+            room: (room_segments / SEGMENTS_PER_PAD) as usize,
             other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
             is_seal_quick: seal_time < self.profile().slot().min(QUICK_SEAL),
             spare_lanes,
@@ -164,7 +166,8 @@ impl TailKeeper {
         let held = self.masked.pads.keys();
         let in_use = self.masked.batches.pads_in_use();
         self.masked.set_room_aside();
-        let wanted = segments.saturating_sub(self.store.space().free_segments).div_ceil(2) as usize;
+        let lacking = segments.saturating_sub(self.store.space().free_segments);
+        let wanted = lacking.div_ceil(SEGMENTS_PER_PAD) as usize;
         let has_enough = self.store.has_first_disk()
             && held.iter().filter(|key| !in_use.contains(key)).count() >= wanted;
         if has_enough {
@@ -227,10 +230,10 @@ impl TailKeeper {
 
     /// Challenges never read a free pad, so nothing else would find its damage before it is needed.
     pub(super) async fn scrub_pads(self: Arc<Self>) {
-        // A power cut may have torn any of the spare copies.
+        // These are needed now, and a random scrub may not come to them for minutes.
         let masked = self.masked.clone();
-        blocking(move || masked.pads.keys().into_iter().for_each(|it| masked.pads.scrub_spare(it)))
-            .await;
+        let in_use = masked.batches.pads_in_use();
+        blocking(move || in_use.into_iter().for_each(|it| masked.pads.scrub_spare(it))).await;
         loop {
             let (masked, store) = (self.masked.clone(), self.store.clone());
             blocking(move || {
@@ -239,7 +242,9 @@ impl TailKeeper {
                     _ = masked.pads.read_whole(key).inspect_err(|_| store.suspect_first_disk());
                     masked.pads.scrub_spare(key);
                 }
-                masked.tend_spare_pads();
+                if let Err(error) = masked.tend_spare_pads() {
+                    tracing::warn!(%error, "cannot keep a spare copy of a pad");
+                }
             })
             .await;
             sleep(self.profile().slot() * SCRUB_PAUSE_SLOTS).await;

@@ -1,5 +1,6 @@
 //! Damage to each kind of file that a node has, when no other node is left.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -285,6 +286,39 @@ async fn nor_does_it_on_a_disk_that_is_nearly_full() {
     rig.nodes[0].config.capacity_bytes = (5 * PADS as usize * SEGMENT_BYTES) as u64;
     rig.restart(0).await;
     lose_the_pads_of_full_segments(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_if_the_node_starts_without_the_pad() {
+    let mut rig = Rig::start().await;
+    let masked = rig.mask(0, full_batch(0)).await.unwrap();
+    let data_dir = rig.nodes[0].config.data_dir.clone();
+    until(async || fs::read_dir(data_dir.join("spare-pads-1")).unwrap().count() > 0).await;
+    rig.stop_and_wait(0).await;
+    // A link to nowhere lists no pads, and keeps them from being sealed again first.
+    fs::remove_dir_all(data_dir.join("pads-1")).unwrap();
+    std::os::unix::fs::symlink("nowhere", data_dir.join("pads-1")).unwrap();
+    rig.restart(0).await;
+    until(async || rig.proves_masked(&masked).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pad_has_its_spare_before_it_is_lent_and_no_lane_writes_that_again() {
+    let mut rig = Rig::start().await;
+    let folder = rig.nodes[0].config.data_dir.join("spare-pads-1");
+    let spares = || {
+        let files = fs::read_dir(&folder).unwrap().flatten();
+        BTreeMap::from_iter(files.map(|it| (it.path(), it.metadata().unwrap().modified().unwrap())))
+    };
+    // This is how earlier releases left pads that were not in use.
+    rig.stop_and_wait(0).await;
+    fs::remove_dir_all(&folder).unwrap();
+    rig.restart(0).await;
+    until(async || rig.free_pads(0).await == PADS).await;
+    let before = spares();
+    assert_eq!(before.len(), PADS as usize, "it lends a pad that has no spare");
+    rig.mask(0, full_batch(0)).await.unwrap();
+    assert_eq!(spares(), before);
 }
 
 async fn lose_the_pads_of_full_segments(rig: Rig) {
