@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import boto3  # type: ignore[import-untyped]
 from botocore.config import Config  # type: ignore[import-untyped]
@@ -65,6 +66,18 @@ class Member:
 
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None
+
+    def metric(self, name: str) -> float | None:
+        """A metric without labels. `None` while the member does not answer."""
+        connection = HTTPConnection(urlsplit(self.metrics).netloc, timeout=5)
+        try:
+            connection.request("GET", "/metrics")
+            found = re.search(rf"(?m)^{name} (\S+)$", connection.getresponse().read().decode())
+            return float(found[1]) if found else None
+        except OSError:
+            return None
+        finally:
+            connection.close()
 
 
 def end(members: Iterable[Member], how: signal.Signals = signal.SIGKILL) -> None:

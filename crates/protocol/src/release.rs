@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the ledger's rules that this build implements. Raise it with the first change,
 /// after a release, to what a block does to the ledger. `docs/reference/formats.md` has the other steps.
-pub const RULES_VERSION: u32 = 11;
+pub const RULES_VERSION: u32 = 12;
 
 /// Release 0.2's rules, which brought lanes. A network has them when it is founded or migrated, and
 /// until its verifiers vote for later ones.

@@ -1,8 +1,9 @@
-//! Voting for this release's rules, while the verifier works as usual under release 0.2's.
+//! Voting for each later version of the rules, while the verifier works as usual under the one in force.
 //!
-//! Release 0.2 skips these votes. If it could go on past the block that carries them, a later replay
-//! would change the rules where the network had not. So a verifier votes only once its watermark
-//! keeps that release from starting, and it gives up that way back only when 2f+1 have upgraded.
+//! A release that lacks a version skips the votes for it. If it could go on past the block that
+//! carries them, a later replay would change the rules where the network had not. So a verifier votes
+//! only once its watermark keeps that release from starting, and it gives up that way back only when
+//! 2f+1 have upgraded.
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use daemon::FileError;
 use futures::future::ready;
 use futures::{StreamExt, stream::FuturesUnordered};
 use ledger::RULES_VERSION;
+use ledger::upgrade::Ready;
 use protocol::calls::release::GetRelease;
 use protocol::{Committee, Verifier};
 use tokio::time::sleep;
@@ -28,16 +30,16 @@ pub(crate) async fn vote(shared: &Shared) -> FileError {
 }
 
 async fn until_in_force(shared: &Shared) -> Result<(), FileError> {
-    let (mut heads, mut voted) = (shared.head.subscribe(), None);
+    let (mut heads, mut voted) = (shared.head.subscribe(), None::<Ready>);
     while heads.changed().await.is_ok() {
         let Some(head) = shared.seated_head() else { continue };
         let Some(wanted) = head.ledger.ready() else { break };
-        if voted.is_none() {
-            if !has_upgraded_quorum(shared, head.ledger.committee()).await {
+        if voted.is_none_or(|it| it.rules < wanted.rules) {
+            if !has_upgraded_quorum(shared, head.ledger.committee(), wanted.rules).await {
                 sleep(ASK_PAUSE).await;
                 continue;
             }
-            shared.watermark.require_rules(RULES_VERSION).await?;
+            shared.watermark.require_rules(wanted.rules).await?;
         }
         if voted != Some(wanted) {
             let vote = wanted.signed(&head.ledger.genesis().key, shared.network.key());
@@ -50,12 +52,12 @@ async fn until_in_force(shared: &Shared) -> Result<(), FileError> {
     Ok(())
 }
 
-/// Whether 2f+1 verifiers say that they know this release's rules.
-async fn has_upgraded_quorum(shared: &Shared, committee: &Committee) -> bool {
+/// Whether 2f+1 verifiers say that they know this version of the rules.
+async fn has_upgraded_quorum(shared: &Shared, committee: &Committee, rules: u32) -> bool {
     let knows_them = async |Verifier { peer, .. }: &Verifier| {
         let asked = shared.network.client().call(peer, &GetRelease, CALL_TIMEOUT);
         peer.key == shared.network.key().public()
-            || asked.await.is_ok_and(|release| release.rules >= RULES_VERSION)
+            || asked.await.is_ok_and(|release| release.rules >= rules)
     };
     let replies: FuturesUnordered<_> = committee.verifiers.iter().map(knows_them).collect();
     let upgraded = replies.filter(|&knows| ready(knows)).take(committee.quorum());

@@ -67,7 +67,7 @@ pub struct Ledger {
     pub(crate) tables: Tables,
     /// While a block is being applied, its signatures that need no second check. It is not state.
     pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
-    /// The votes for this release's rules, until they are in force. It is not state either.
+    /// The votes for the next version of the rules. It is not state either.
     pub(crate) ballot: Ballot,
 }
 
@@ -337,7 +337,7 @@ impl Ledger {
     }
 
     fn resuming(genesis: Genesis, head: Head, tables: Tables) -> Self {
-        let ballot = Ballot::new(RULES_VERSION, head.height);
+        let ballot = Ballot::new(head.rules + 1, head.height);
         Self { genesis: Arc::new(genesis), head, tables, prechecked: None, ballot }
     }
 

@@ -1,23 +1,35 @@
-//! From release 0.2's rules to today's, on a ledger that goes on answering.
+//! From release 0.2's rules to today's, one version at a time, on a ledger that goes on answering.
 //!
-//! The two have the same records, and the few rules that differ ask [`Ledger::has_rules_11`].
+//! These versions have the same records, and the few rules that differ ask
+//! [`Ledger::has_rules_11`] or [`Ledger::has_rules_12`].
 
 use bytes::Bytes;
 use protocol::{Action, FOUNDING_RULES, Genesis, RULES_VERSION, SectorId};
 
-use super::Ready;
+use super::{Ballot, Ready};
 use crate::Ledger;
 
 impl Ledger {
     /// The state from which a network's blocks are executed. Its genesis does not say which release
     /// founded it, so every network begins under the same rules, and its blocks bring it to later ones.
     pub fn founding(genesis: Genesis) -> Self {
+        Self::under(FOUNDING_RULES, genesis)
+    }
+
+    /// An empty ledger under one of the versions from [`FOUNDING_RULES`] to [`RULES_VERSION`].
+    pub fn under(rules: u32, genesis: Genesis) -> Self {
         let mut ledger = Self::new(genesis);
-        ledger.head.rules = FOUNDING_RULES;
+        ledger.enact(rules);
         ledger
     }
 
-    /// What a vote for this release's rules must say, until they are in force.
+    /// Puts a version in force, and begins to count the votes for the next.
+    pub(super) fn enact(&mut self, rules: u32) {
+        self.head.rules = rules;
+        self.ballot = Ballot::new(rules + 1, self.head.height);
+    }
+
+    /// What a vote for the next version must say, until this release's rules are in force.
     pub fn ready(&self) -> Option<Ready> {
         (self.head.rules < RULES_VERSION).then_some(self.ballot.wanted)
     }
@@ -32,10 +44,21 @@ impl Ledger {
         self.head.rules >= 11
     }
 
-    /// Release 0.2 cannot decode a later variant than its last, so its rules skip those as junk.
+    pub(crate) fn has_rules_12(&self) -> bool {
+        self.head.rules >= 12
+    }
+
+    /// A release cannot decode a later variant than its last, so its rules skip those as junk.
     pub(crate) fn knows_action(&self, action: &Action) -> bool {
+        if self.has_rules_12() {
+            return true;
+        }
+        let last = match self.has_rules_11() {
+            true => Action::OpenSectorAvoiding { term_windows: 0, nodes: vec![], region_of: None },
+            false => Action::CloseStranded(SectorId(0)),
+        };
         let variant = |action: &Action| codec::encode(action)[0];
-        self.has_rules_11() || variant(action) <= variant(&Action::CloseStranded(SectorId(0)))
+        variant(action) <= variant(&last)
     }
 
     /// Ends a block. If it brought the (2f+1)th vote, the next is under the new rules.
@@ -45,7 +68,7 @@ impl Ledger {
         }
         let (block, network) = ((self.head.height, is_handover), self.genesis().key);
         if self.ballot.count(block, transactions, &self.head.committee, &network) {
-            self.head.rules = RULES_VERSION;
+            self.enact(self.head.rules + 1);
         }
     }
 }

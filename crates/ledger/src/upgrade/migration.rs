@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use proof::Commitment;
 use protocol::{
-    FOUNDING_RULES, Genesis, NodeId, PadId, PlacedBatch, PublicKey, RULES_VERSION, Release,
-    ReplicaId, SectorId, Window,
+    FOUNDING_RULES, Genesis, NodeId, PadId, PlacedBatch, PublicKey, Release, ReplicaId, SectorId,
+    Window,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, previous, recode};
+use super::{previous, recode};
 use crate::Ledger;
 use crate::state::{
     Head, MaskedSegment, PastRestores, ReplicaDamage, ReplicaTail, Retired, RetiredKind,
@@ -34,7 +34,7 @@ pub(super) fn migrate(genesis: Genesis, mut old: previous::Ledger) -> Ledger {
     let mut ledger = Ledger::new(genesis);
     let empty = ledger.clone();
     ledger.head = head(&old.head);
-    ledger.ballot = Ballot::new(RULES_VERSION, ledger.height());
+    ledger.enact(FOUNDING_RULES);
     for (id, page) in old.changed_pages(None).filter(|(id, _)| UNCHANGED_TABLES.contains(&id.table))
     {
         let restored = page.map(|page| ledger.tables.restore_page(recode(&id), &page));

@@ -61,3 +61,41 @@ fn a_verifier_that_resumes_from_a_checkpoint_changes_the_rules_at_the_same_block
     assert_eq!(pages, BTreeMap::from_iter(ledger.changed_pages(None)));
     assert!(!pages.contains_key(&ledger::PageId { table: 0, number: FOUNDING_RULES.into() }));
 }
+
+/// As a verifier of release 0.2.1 would, `unaware` never sees the votes for rules 12.
+#[test]
+fn rules_12_take_a_vote_of_their_own_after_rules_11() {
+    let mut ledger = founded();
+    let network = ledger.genesis().key;
+    let early = ledger::upgrade::Ready { rules: 12, ..ledger.ready().unwrap() };
+    let early = [0, 1, 2].map(|seat| early.signed(&network, &key("verifier", seat)));
+    apply(&mut ledger, &early);
+    assert_eq!(ledger.rules_version(), FOUNDING_RULES);
+    vote(&mut ledger, &[0, 1, 2]);
+
+    let mut unaware = ledger.clone();
+    for seat in [0, 0, 2, 7] {
+        vote(&mut ledger, &[seat]);
+        apply(&mut unaware, &[]);
+        assert_eq!((ledger.rules_version(), ledger.digest()), (11, unaware.digest()));
+    }
+    vote(&mut ledger, &[3]);
+    assert_eq!((ledger.rules_version(), ledger.ready()), (12, None));
+}
+
+#[test]
+fn a_verifier_that_resumes_under_rules_11_changes_to_rules_12_at_the_same_block() {
+    let mut ledger = founded();
+    vote(&mut ledger, &[0, 1, 2]);
+    while ledger.height() < 255 {
+        apply(&mut ledger, &[]);
+    }
+    vote(&mut ledger, &[0, 1]);
+    let stored = ledger.changed_pages(None).map(|(id, page)| (id, page.unwrap()));
+    let mut resumed = Ledger::restore(ledger.genesis().clone(), stored).unwrap();
+    for (seat, rules) in [(2, 11), (0, 11), (1, 12)] {
+        vote(&mut ledger, &[seat]);
+        vote(&mut resumed, &[seat]);
+        assert_eq!((ledger.rules_version(), ledger.digest()), (rules, resumed.digest()));
+    }
+}
