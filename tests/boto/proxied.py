@@ -1,4 +1,4 @@
-"""Requests through nginx, whose first gateway hangs up on every connection."""
+"""Requests through HAProxy, whose first gateway says that it is ready and hangs up on its first request."""
 
 import os
 
@@ -18,10 +18,20 @@ class FirstRequest(Lab):
         self.s3.meta.events.register("before-send", as_s3fs)
         with self.assertRaisesRegex(ClientError, "500"):
             self.put("once", IfNoneMatch="*")
-        self.assertNotIn("once", self.keys())
 
 
 class Later(Lab):
+    def test_that_put_is_not_saved(self) -> None:
+        self.bucket = "ready"
+        self.assertNotIn("once", self.keys())
+
+    def test_headers_keep_s3_s_spelling(self) -> None:
+        names: list[str] = []
+        self.s3.meta.events.register("after-call", lambda http_response, **_: names.extend(http_response.headers))
+        self.put("a", b"a", Metadata={"run": "17"})
+        self.get("a")
+        self.assertLessEqual({"ETag", "Last-Modified", "Content-Length", "x-amz-meta-run"}, set(names))
+
     def test_signed_paths_headers_and_large_bodies_pass_as_they_are(self) -> None:
         key, body, metadata = "two//slashes/ %2F+ü", os.urandom(MIB + 1), {"run_id.v2": "v" * 8000}
         self.put(key, body, Metadata=metadata)
