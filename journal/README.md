@@ -338,6 +338,7 @@ These are fixed, or went with the code that had them:
 - [A verifier with no share looked healthy](bug-verifier-without-a-share.md)
 - [A virtual-hosted request overwrote a file in another bucket](bug-virtual-hosted-requests.md)
 - [How an answer may differ by client](answers-by-client.md)
+- [The shipped proxy is HAProxy](haproxy.md)
 - [A gateway answers only at names that it was given](known-host-names.md)
 - [A write-only key kept its lab's owner from uploading](bug-write-only-key-locked-its-lab-out.md)
 - [A write-only key's repeat replaced a file during a stall](bug-write-only-repeat-in-a-stall.md)

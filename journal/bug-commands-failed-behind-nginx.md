@@ -1,5 +1,7 @@
 # `put` and `get` failed behind the shipped nginx
 
+*This page describes the code at b08ee0dd. The shipped proxy is [now HAProxy](haproxy.md).*
+
 **Partly open. Found by** an independent tester, a model.
 
 **How it showed.** A `put` of 1,500 files used up nginx's default of 768 connections, and gave up on each file that got its 500. With one of two gateways cut off from PostgreSQL, half of all requests got 503, and `get` failed.

@@ -1,5 +1,7 @@
 # The guide's nginx settings gave two wrong answers
 
+*This page describes the code at b08ee0dd. The shipped proxy is [now HAProxy](haproxy.md).*
+
 **Who found it.** An independent tester, a model.
 
 **How it showed.** nginx resent a conditional put whose gateway had died, and the put lost to itself and was saved. It also gave 502 for a file with 4,000 bytes of metadata.

@@ -1,12 +1,13 @@
-//! Installs the stock S3 clients that do not come from PyPI, and nginx.
+//! Installs the stock S3 clients that do not come from PyPI, and the proxies.
 
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use xshell::{Shell, cmd};
 
 use crate::run;
 use crate::test::install_programs;
@@ -25,23 +26,47 @@ const LINKS: [(&str, &str); 4] =
 pub(crate) fn install(path: &OsStr) -> Result<PathBuf> {
     install_programs(FROM_DEBIAN, path)?;
     let folder = std::path::absolute("target/clients")?;
-    let (conda, bin) = (folder.join("conda"), folder.join("bin"));
+    let bin = folder.join("bin");
+    install_from_conda_forge(&folder, &bin)?;
+    let mut folders = std::env::split_paths(path).chain([bin.clone()]);
+    if !folders.any(|it| it.join("haproxy").is_file()) {
+        unpack_haproxy(&bin).context("cannot unpack Debian's haproxy: install it as root")?;
+    }
+    Ok(bin)
+}
+
+/// Installing Debian's package would start a service, so this installs only what it depends on.
+fn unpack_haproxy(bin: &Path) -> Result<()> {
+    let shell = Shell::new()?;
+    let stage = shell.create_temp_dir()?;
+    shell.change_dir(stage.path());
+    shell.set_var("DEBIAN_FRONTEND", "noninteractive");
+    cmd!(shell, "apt-get update").run()?;
+    cmd!(shell, "apt-get download haproxy").run()?;
+    let package = shell.read_dir(".")?.pop().context("apt-get has downloaded nothing")?;
+    let needs = cmd!(shell, "dpkg-deb --field {package} Depends").read()?;
+    cmd!(shell, "apt-get satisfy --yes --no-install-recommends {needs}").run()?;
+    cmd!(shell, "dpkg-deb --extract {package} files").run()?;
+    Ok(shell.copy_file("files/usr/sbin/haproxy", bin)?)
+}
+
+fn install_from_conda_forge(folder: &Path, bin: &Path) -> Result<()> {
+    let conda = folder.join("conda");
     let (wanted, installed) = (FROM_CONDA_FORGE.join("\n"), folder.join("installed.txt"));
     if fs::read_to_string(&installed).is_ok_and(|it| it == wanted) {
-        return Ok(bin);
+        return Ok(());
     }
     if folder.exists() {
-        fs::remove_dir_all(&folder)?;
+        fs::remove_dir_all(folder)?;
     }
     let mut create = Command::new("micromamba");
     create.args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]);
     run(create.arg("--prefix").arg(&conda).args(FROM_CONDA_FORGE)).context(
         "cannot install AWS CLI 2, mc, s5cmd and nginx from conda-forge: micromamba must be on the path",
     )?;
-    fs::create_dir(&bin)?;
+    fs::create_dir(bin)?;
     for (program, name) in LINKS {
         symlink(conda.join(program), bin.join(name))?;
     }
-    fs::write(installed, wanted)?;
-    Ok(bin)
+    Ok(fs::write(installed, wanted)?)
 }
