@@ -12,6 +12,13 @@ use tokio::process::Command;
 use crate::tls;
 
 const DAY_S: f64 = 86_400.;
+const UNITS: [(&str, &str); 5] = [
+    ("node", "lanternvault-node@.service"),
+    ("verifier", "lanternvault-verifier.service"),
+    ("gateway", "lanternvault-gateway.service"),
+    ("decoder", "lanternvault-decoder.service"),
+    ("dashboard", "lanternvault-dashboard.service"),
+];
 
 fn deploy() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../deploy")
@@ -47,30 +54,52 @@ fn the_examples_parse_and_prometheus_scrapes_where_they_listen() {
 #[tokio::test]
 async fn systemd_finds_nothing_to_say_of_the_units() {
     let folder = tempfile::tempdir().unwrap();
-    let units = ["lanternvault@.service", "lanternvault-dashboard.service"].map(|name| {
+    let units = UNITS.iter().map(|(_, name)| *name).chain(["lanternvault.slice"]).map(|name| {
         let unit = text(name)
             .replace("ExecStart=lanternvault", &format!("ExecStart={}", binary().display()));
         fs::write(folder.path().join(name), unit).unwrap();
-        folder.path().join(name.replace('@', "@node"))
+        folder.path().join(name.replace('@', "@second"))
     });
+    let units = Vec::from_iter(units);
     let ran = Ran::of(Command::new("systemd-analyze").arg("verify").args(units)).await;
     // A misspelt setting is only a warning.
     assert!(ran.succeeded && !ran.stderr.contains("lanternvault"), "{ran:?}");
 }
 
 #[test]
-fn the_dashboard_does_not_run_as_the_user_who_owns_the_keys() {
-    let user = |name| text(name).lines().find_map(|it| Some(it.strip_prefix("User=")?.to_owned()));
-    let [roles, dashboard] = ["lanternvault@.service", "lanternvault-dashboard.service"].map(user);
-    assert_ne!(roles.unwrap(), dashboard.unwrap());
+fn each_role_runs_as_a_user_of_its_own() {
+    for (role, file) in UNITS {
+        let (unit, user) = (text(file), format!("lanternvault-{role}"));
+        let users = Vec::from_iter(unit.lines().filter_map(|it| it.strip_prefix("User=")));
+        assert_eq!(users, [&user]);
+        assert!(unit.contains(&format!("\nExecStart=lanternvault {role} ")), "{file}");
+        if role != "dashboard" {
+            let files = unit + &text(&format!("{role}.toml"));
+            for folder in ["/etc/", "/var/lib/"] {
+                let count = |name| files.matches(&format!("{folder}{name}")).count();
+                assert_eq!(count("lanternvault"), count(&user), "{role} uses another's folder");
+            }
+        }
+    }
 }
 
-/// See `journal/bug-roles-share-a-user.md`.
-#[test]
-#[should_panic(expected = "every role runs as one user")]
-fn each_role_runs_as_a_user_of_its_own() {
-    let is_by_role = |line: &str| line.starts_with("User=") && line.contains("%i");
-    assert!(text("lanternvault@.service").lines().any(is_by_role), "every role runs as one user");
+#[tokio::test]
+async fn a_role_on_an_older_package_s_unit_stays_enabled_through_the_upgrade() {
+    let root = tempfile::tempdir().unwrap();
+    let script = r#"
+        sh "$0"
+        test ! -e etc
+        old=usr/lib/systemd/system/lanternvault@.service
+        mkdir -p $(dirname $old)
+        printf '[Service]\nExecStart=/bin/true\n[Install]\nWantedBy=multi-user.target\n' > $old
+        systemctl --root="$DPKG_ROOT" enable lanternvault@node
+        sh "$0"
+        mv $old removed
+        systemctl --root="$DPKG_ROOT" is-enabled lanternvault@node
+        cmp removed .$(readlink etc/systemd/system/multi-user.target.wants/lanternvault@node.service)"#;
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", script]).arg(deploy().join("keep-old-unit.sh"));
+    Ran::of(shell.current_dir(&root).env("DPKG_ROOT", root.path())).await.ok();
 }
 
 #[tokio::test]

@@ -30,7 +30,10 @@ fn each_package_runs_the_first_commands_of_its_readme() {
     cmd!(shell, "tar -xf {tarball} --strip-components=1 -C {untarred}").run().unwrap();
     cmd!(shell, "dpkg-deb --extract {deb} {root}").run().unwrap();
     assert!(cmd!(shell, "dpkg-deb --field {deb} Depends").read().unwrap().starts_with("libc6"));
-    assert!(root.join("usr/lib/systemd/system/lanternvault@.service").is_file());
+    for unit in ["-node@.service", "-verifier.service", "-gateway.service", ".slice"] {
+        assert!(root.join(format!("usr/lib/systemd/system/lanternvault{unit}")).is_file());
+    }
+    assert!(cmd!(shell, "dpkg-deb --info {deb} preinst").read().unwrap().contains("lanternvault@"));
 
     for (bin, shared) in [
         (untarred.join("bin"), untarred),
