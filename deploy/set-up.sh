@@ -1,9 +1,12 @@
 #!/bin/sh
-# Makes the user that the units run as, and its folders. The .deb runs this when it is installed.
+# Makes the users that the units run as, and their folders. The .deb runs this when it is installed.
 # It restarts nothing, since a network's roles must be upgraded in order.
 set -eu
-getent passwd lanternvault >/dev/null || useradd --system --shell /usr/sbin/nologin lanternvault
-for folder in /etc/lanternvault /var/lib/lanternvault; do
-    [ -d "$folder" ] || install -d -o lanternvault -m 700 "$folder"
+for role in node verifier gateway decoder; do
+    user=lanternvault-$role
+    getent passwd "$user" >/dev/null || useradd --system --user-group --shell /usr/sbin/nologin "$user"
+    for folder in "/etc/$user" "/var/lib/$user"; do
+        [ -d "$folder" ] || install -d -o "$user" -g "$user" -m 700 "$folder"
+    done
 done
 [ ! -d /run/systemd/system ] || systemctl daemon-reload

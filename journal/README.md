@@ -373,7 +373,7 @@ These are fixed, or went with the code that had them:
 - [`renew --days` succeeded on a listing that might lack files](bug-renew-ignored-an-incomplete-listing.md)
 - [A resent file was refused for credit that it did not need](bug-resend-refused-for-credit.md)
 - [A dump that was restored under open connections gave stale answers](bug-restore-under-open-connections.md)
-- [The roles on one machine run as one user](bug-roles-share-a-user.md)
+- [The roles on one machine ran as one user](bug-roles-share-a-user.md)
 - [A file behind a lost segment never got a sealed receipt](bug-seal-behind-a-lost-segment.md)
 - [One slow block made a node refuse every read of its disk](bug-slow-block-shut-a-disk.md)
 - [A renewal that went on was called refused, and a batch delete that succeeded was called failed](bug-slow-renewal-called-refused.md)

@@ -1,12 +1,16 @@
-# The roles on one machine run as one user
+# The roles on one machine ran as one user
 
-**This bug is open.** A review by a model found it. `lanternvault@.service` runs every role as `lanternvault`, who owns all of `/etc/lanternvault`. Whoever takes over a node's process can therefore read the keys of a verifier or a gateway on the same machine.
+A review by a model found it. `lanternvault@.service` ran every role as `lanternvault`, who owned all of `/etc/lanternvault`. Whoever took over a node's process could therefore read the keys of a verifier or a gateway on the same machine. The unit's instance was the role, so it could not run a second node either.
 
-It needs a second hole, and two roles on one machine. We have not run the units under systemd to show it.
+| option | why not |
+|---|---|
+| Keep one user, and hide the other roles' files with `InaccessiblePaths` | A key's path is the operator's choice, and processes of one user can reach each other's files through `/proc` |
+| Keep the unit's name, with `User=lanternvault-%i` | The restart that upgrades a node would leave it unable to read its disks |
+| A user for each role, in one folder | Each role writes beside its key and its genesis, so each could replace or plant the others' files |
+| Have the package move the files | It cannot know that the roles are stopped, nor what else uses their paths |
 
-**The fix left to try** is a user for each role. Existing keys and disks must then change owner during an upgrade, and a unit that cannot read its disks stops a node, so it must be tested under systemd. The machines on which we worked do not run it, so we have not made that attempt.
+**The fix.** Each role has a unit, a user and folders of its own. The node's unit is a template, whose instance names its settings. An upgrade of the `.deb` would remove the old unit, and a node would then not come back after a reboot. So the package first copies that unit to `/etc/systemd/system`, and the operator moves the roles later, by [the guide](../docs/operations/deploy.md#giving-each-role-its-own-user).
 
-The manual of release 0.2.0 also has operators make every key and disk as `lanternvault`, in one folder. A user for each role could not read those, so their scripts would stop working.
-Hiding the other roles' files with `InaccessiblePaths` would keep the one user. But a key's path is the operator's choice, and processes of one user can reach each other's files through `/proc`.
+**`CPUWeight`** on the node's unit alone would have done nothing: systemd puts a template's instances in a slice of their own, and a weight counts only among siblings. So the roles share a top-level slice, which outweighs other services and logins.
 
-**The test** is `each_role_runs_as_a_user_of_its_own`, which reads the unit and is expected to fail.
+**The tests** are `each_role_runs_as_a_user_of_its_own` and `a_role_on_an_older_package_s_unit_stays_enabled_through_the_upgrade`. The machines on which we worked do not run systemd, so the units have passed `systemd-analyze verify` but have not been started.

@@ -49,10 +49,12 @@ fn tarball(shell: &Shell, binary: &Path, stage: &Path, out: &Path) -> Result<()>
 fn deb(shell: &Shell, binary: &Path, stage: &Path, out: &Path) -> Result<()> {
     let root = stage.join("debian/tmp");
     let shared = shell.create_dir(root.join("usr/share/lanternvault"))?;
-    let units = ["deploy/lanternvault@.service", "deploy/lanternvault-dashboard.service"];
+    let mut units = shell.read_dir("deploy")?;
+    units.retain(|file| file.extension().is_some_and(|it| it == "service" || it == "slice"));
     cmd!(shell, "install -D --strip {binary} {root}/usr/bin/lanternvault").run()?;
     cmd!(shell, "install -D -m 644 -t {root}/usr/lib/systemd/system {units...}").run()?;
     cmd!(shell, "install -D -m 644 LICENSE {root}/usr/share/doc/lanternvault/copyright").run()?;
+    cmd!(shell, "install -D deploy/keep-old-unit.sh {root}/DEBIAN/preinst").run()?;
     cmd!(shell, "install -D deploy/set-up.sh {root}/DEBIAN/postinst").run()?;
     cmd!(shell, "cp -r {SHARED...} {shared}").run()?;
 
