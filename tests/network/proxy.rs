@@ -91,7 +91,8 @@ async fn haproxy_sends_no_write_twice_and_passes_all_that_a_file_can_have() {
         (is_check && is_ready).then_some(200)
     });
     let settings = HAPROXY
-        .replace("10.0.0.1:9000", &failing.await)
+        .replacen("10.0.0.1:9000", &failing.await, 1)
+        .replace("10.0.0.1:9000", &gateway)
         .replace("10.0.0.2:9000", &gateway)
         .replace("/etc/haproxy/s3.pem", rig.path("s3.pem").to_str().unwrap())
         .replace(ROOTS, &certificate);
