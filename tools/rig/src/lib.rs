@@ -15,6 +15,7 @@
 //! ```
 
 mod cable;
+mod clock;
 mod command;
 mod devnet;
 mod lab;
@@ -27,6 +28,7 @@ mod usage;
 mod wait;
 
 pub use cable::Cable;
+pub use clock::{clock_variables, preload_list};
 pub use command::{Ran, beside, binary};
 pub use devnet::Rig;
 pub use lab::{BUCKET, random_bytes};

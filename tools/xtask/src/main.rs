@@ -4,6 +4,7 @@ mod clients;
 mod lint;
 mod package;
 mod promises;
+mod stalls;
 mod targets;
 mod test;
 mod wan;
@@ -18,10 +19,7 @@ use clap::Parser;
 #[command(bin_name = "cargo xtask", about)]
 enum Task {
     /// Check formatting and lints, and run every test. This is what CI runs.
-    Test {
-        /// Run only the tests that have one of these in their name.
-        names: Vec<String>,
-    },
+    Test(test::Options),
     /// Build a .deb and a .tar.gz, with the systemd units, the example settings and the manual.
     Package(package::Options),
     /// The standard run: times to receipt and to read, with every answer checked.
@@ -76,7 +74,7 @@ struct Options {
 fn main() -> Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
     match Task::parse() {
-        Task::Test { names } => test::test(&names),
+        Task::Test(options) => test::test(&options),
         Task::Package(options) => package::build(options),
         Task::Bench(options) => experiment("bench", options),
         Task::Wan(Options { options }) => wan::time(&options),

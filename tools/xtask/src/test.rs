@@ -3,10 +3,12 @@
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 use std::{env, fs, thread};
 
 use anyhow::{Context, Result};
 
+use crate::stalls::run_with_stalls;
 use crate::{cargo, clients, lint, run, targets};
 
 /// Pinned, because a later one may need a later Rust.
@@ -24,39 +26,67 @@ const PROGRAMS: &[(&str, &str)] = &[
 ];
 const REQUIREMENTS: &str = "tests/requirements.txt";
 
-/// Runs everything, or with `names` only the tests that have one of them in their name.
-pub(crate) fn test(names: &[String]) -> Result<()> {
+#[derive(clap::Args)]
+pub(crate) struct Options {
+    /// Run only the tests that have one of these in their name.
+    names: Vec<String>,
+    /// Run only the tests that start no network and no PostgreSQL. Nothing is linted, and only
+    /// cargo-nextest is installed.
+    #[arg(long)]
+    quick: bool,
+    /// Stop the tests' processes for 3 s once in so many seconds, as a busy host would. The few tests
+    /// that race a real seal are spared.
+    // It shows that a stall fails no test. It is off because it adds a twentieth to the time. Turn it
+    // on after changing the test clock, or adding a client. See journal/the-test-clock.md.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(5..))]
+    stall_every: Option<u64>,
+}
+
+pub(crate) fn test(Options { names, quick, stall_every }: &Options) -> Result<()> {
     if cargo(&["nextest", "--version"]).is_err() {
         cargo(&["install", "--locked", NEXTEST])?;
     }
     // The whole workspace is named even for one test, so that dependencies keep their features.
     let mut run_tests = vec!["nextest", "run", "--locked", "--workspace"];
-    let is_whole = names.is_empty();
-    let targets = if is_whole { <_>::default() } else { targets::with_names(names)? };
+    let targets = if names.is_empty() { <_>::default() } else { targets::with_names(names)? };
     run_tests.extend(targets.iter().map(String::as_str));
-    let path = thread::scope(|scope| {
+
+    let mut nextest = Command::new(env!("CARGO"));
+    // `.config/nextest.toml` counts five tests to four cores.
+    let threads = thread::available_parallelism()?.get() * 5 / 4;
+    nextest.args(&run_tests).arg(format!("--test-threads={threads}")).args(names);
+    let mut fuse = Ok(());
+    if *quick {
+        nextest.arg("--profile=quick");
+    } else {
+        nextest.env("PATH", prepare(&run_tests, names.is_empty())?);
+        fuse = fs::File::options().write(true).open("/dev/fuse").map(drop);
+    }
+    if fuse.is_err() {
+        nextest.args(["--", "--skip", "s3fs_"]);
+    }
+    let outcome = match stall_every {
+        Some(seconds) => run_with_stalls(&mut nextest, Duration::from_secs(*seconds)),
+        None => run(&mut nextest),
+    };
+    if let Err(error) = fuse {
+        eprintln!("WARNING: S3FS WAS NOT TESTED, because /dev/fuse cannot be opened: {error}");
+    }
+    outcome
+}
+
+/// Builds, installs and, for a whole run, lints, all at once. Returns the `PATH` for the tests.
+fn prepare(run_tests: &[&str], is_whole: bool) -> Result<OsString> {
+    thread::scope(|scope| {
         let linted = scope.spawn(|| if is_whole { lint::rust() } else { Ok(()) });
         let installed = scope.spawn(|| install(is_whole));
-        cargo(&[&run_tests[..], &["--no-run"]].concat())?;
+        cargo(&[run_tests, &["--no-run"]].concat())?;
         if is_whole {
             cargo(&["test", "--locked", "--workspace", "--doc"])?;
         }
         linted.join().expect("it does not panic")?;
         installed.join().expect("it does not panic")
-    })?;
-    let mut nextest = Command::new(env!("CARGO"));
-    // As many as `.config/pin-cores` has seats.
-    let threads = (thread::available_parallelism()?.get() / 2).max(1);
-    nextest.args(run_tests).arg(format!("--test-threads={threads}")).args(names);
-    let fuse = fs::File::options().write(true).open("/dev/fuse");
-    if fuse.is_err() {
-        nextest.args(["--", "--skip", "s3fs_"]);
-    }
-    let outcome = run(nextest.env("PATH", path));
-    if let Err(error) = fuse {
-        eprintln!("WARNING: S3FS WAS NOT TESTED, because /dev/fuse cannot be opened: {error}");
-    }
-    outcome
+    })
 }
 
 /// Installs what the tests run, and returns the `PATH` that finds it.
