@@ -189,7 +189,8 @@ pub(crate) async fn preload(
     fs::write(&source, code).unwrap();
     let mut compile = rig.command("cc");
     Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
-    let settings = variables.into_iter().chain([("LD_PRELOAD", &*library)]);
+    let libraries = rig::preload_list(&library);
+    let settings = variables.into_iter().chain([("LD_PRELOAD", &*libraries)]);
     let settings = settings.map(|(name, path)| format!("{name}={}", path.display()));
     node.argv.splice(..0, ["env".into()].into_iter().chain(settings));
     node.kill().await;

@@ -68,7 +68,11 @@ async fn get_elsewhere(rig: &Rig, receipt: &Receipt, options: &[&str]) -> Result
     fs::copy(rig.path("devnet/network.json"), home.path().join("network.json")).unwrap();
     fs::write(home.path().join("receipt"), serde_json::to_vec(receipt).unwrap()).unwrap();
     let mut command = rig.command(binary());
-    command.env_clear().env("HOME", home.path()).current_dir(home.path());
+    command
+        .env_clear()
+        .envs(rig::clock_variables())
+        .env("HOME", home.path())
+        .current_dir(home.path());
     command.args(["get", "receipt", "out", "--network=network.json"]).args(options);
     let ran = Ran::of(&mut command).await;
     fs::read(home.path().join("out")).ok().filter(|_| ran.succeeded).ok_or(ran)

@@ -601,7 +601,7 @@ async fn a_gateway_that_is_frozen_with_both_its_clocks_gives_no_stale_answer() {
     let mut compile = rig.command("cc");
     Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
     let mut first = rig.gateways().remove(0);
-    let settings = [("LD_PRELOAD", &library), ("STOP_CLOCKS", &flag)];
+    let settings = [("LD_PRELOAD", &rig::preload_list(&library)), ("STOP_CLOCKS", &flag)];
     let settings = settings.map(|(name, path)| format!("{name}={}", path.display()));
     first.argv.splice(..0, ["env".into()].into_iter().chain(settings));
     first.kill().await;

@@ -81,7 +81,7 @@ async fn get_does_not_merge_two_files_on_a_disk_that_ignores_case() {
         .ok();
     for (number, from) in FOLDERS.into_iter().enumerate() {
         let (to, mut get) = (format!("no-case/{number}"), rig.command(binary()));
-        get.env("LD_PRELOAD", rig.path("no_case.so"));
+        get.env("LD_PRELOAD", rig::preload_list(&rig.path("no_case.so")));
         let ran = Ran::of(get.args(["get", from, &to, KEEPING, "--accept-changes"])).await;
         assert_names(&ran, "this disk ignores case");
         let fetched = fs::read_dir(rig.path(&to)).unwrap();

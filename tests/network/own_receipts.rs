@@ -358,7 +358,8 @@ async fn a_kept_receipt_is_replaced_only_by_one_that_has_been_synced() {
     let kept = line["receipt"].as_str().unwrap();
     let masked = fs::read(kept).unwrap();
     let seal = ["put", "file", "s3://lab/", "--wait-sealed"];
-    let unsynced = Ran::of(rig.command(binary()).env("LD_PRELOAD", &library).args(seal)).await;
+    let libraries = rig::preload_list(&library);
+    let unsynced = Ran::of(rig.command(binary()).env("LD_PRELOAD", libraries).args(seal)).await;
     assert!(fs::read(kept).unwrap() == masked, "a receipt was replaced without a sync");
     unsynced.fails_with("cannot keep receipts");
     rig.cli(seal).await.ok();

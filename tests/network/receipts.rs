@@ -11,7 +11,8 @@ pub(crate) async fn verify(rig: &Rig, receipt: &Value, data: Option<&[u8]>) -> R
     fs::write(rig.path("receipt"), receipt.to_string()).unwrap();
     let key = rig.network().genesis().key.to_string();
     let mut command = rig.command(binary());
-    command.env_clear().args(["verify", "receipt", "--json", "--network-key", &key]);
+    command.env_clear().envs(rig::clock_variables());
+    command.args(["verify", "receipt", "--json", "--network-key", &key]);
     if let Some(data) = data {
         fs::write(rig.path("data"), data).unwrap();
         command.arg("--data=data");

@@ -31,7 +31,7 @@ impl Control {
     /// Makes `command` start `member`, whose folder is `home`, behind the shim.
     pub(super) fn preload(&self, command: &mut Command, member: Member, home: &Path) {
         let number = self.members.iter().position(|&known| known == member).expect("a member");
-        command.env("LD_PRELOAD", self.folder.join("shim.so"));
+        command.env("LD_PRELOAD", rig::preload_list(&self.folder.join("shim.so")));
         command.env("CHAOS_CONTROL", self.folder.join("control"));
         command.env("CHAOS_MEMBER", number.to_string()).env("CHAOS_HOME", home);
     }
