@@ -183,9 +183,28 @@ impl Site {
         apart(|| billing::usage(&*self.reader()?, tenant))
     }
 
-    /// The credit that a tenant's locks have set aside.
-    pub fn set_aside(&self, tenant: &str) -> Result<protocol::Credits> {
-        apart(|| locks::set_aside(&*self.reader()?, tenant))
+    /// The same for many tenants, through one connection.
+    pub fn usage_of_each(&self, tenants: &[&str]) -> Result<Vec<Usage>> {
+        if self.is_missing() {
+            return Ok(vec![Usage::default(); tenants.len()]);
+        }
+        self.for_each(tenants, billing::usage)
+    }
+
+    /// The credit that each tenant's locks have set aside.
+    pub fn set_aside_of_each(&self, tenants: &[&str]) -> Result<Vec<Credits>> {
+        self.for_each(tenants, locks::set_aside)
+    }
+
+    fn for_each<T: Send>(
+        &self,
+        tenants: &[&str],
+        read: fn(sql::Db, &str) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        apart(|| {
+            let db = self.reader()?;
+            tenants.iter().map(|tenant| read(&*db, tenant)).collect()
+        })
     }
 
     /// Whether the catalogue has been compared with the ledger, and has read all that it then lacked.

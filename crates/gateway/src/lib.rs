@@ -69,9 +69,17 @@ pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
     config.site().usage(tenant)
 }
 
-/// The credit that a tenant's locks have set aside, if the gateway [`knows_usage`].
-pub fn set_aside(config: &Config, tenant: &str) -> Result<protocol::Credits, CatalogueError> {
-    config.site().set_aside(tenant)
+/// The same for many tenants.
+pub fn usage_of_each(config: &Config, tenants: &[&str]) -> Result<Vec<Usage>, CatalogueError> {
+    config.site().usage_of_each(tenants)
+}
+
+/// The credit that each tenant's locks have set aside, if the gateway [`knows_usage`].
+pub fn set_aside_of_each(
+    config: &Config,
+    tenants: &[&str],
+) -> Result<Vec<protocol::Credits>, CatalogueError> {
+    config.site().set_aside_of_each(tenants)
 }
 
 /// Whether [`usage`] was ever right. A catalogue that is new or has gaps counts too little.

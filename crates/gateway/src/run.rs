@@ -13,7 +13,7 @@ use objects::{Store, insist};
 use protocol::RULES_VERSION;
 use protocol::calls::release::RulesInForce;
 use s3::{AccessLog, HostNames, Server, tls};
-use tenants::Roster;
+use tenants::{Roster, Tenants};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
@@ -130,6 +130,11 @@ async fn serve(
     let access_log =
         AccessLog::new(config.access_log_dir(), config.access_log_bytes, &mut registry);
     let access = (Arc::new(Roster::open(config.tenants_file.clone())?), access_log.clone());
+    if !config.read_only
+        && let Err(error) = Tenants::upgrade(&config.tenants_file)
+    {
+        tracing::warn!(%error, "cannot rewrite the tenants with one line for each key");
+    }
     jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
     let (tls, certificate) = tls.unzip();
     let host_names = HostNames::new(&config.host_names, certificate);

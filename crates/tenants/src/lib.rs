@@ -14,6 +14,7 @@
 
 mod access_record;
 mod bill;
+mod file;
 mod issued;
 mod price;
 mod roster;
@@ -163,9 +164,7 @@ impl Tenants {
         turn.lock().map_err(file_error(path))?;
         let mut tenants = Self::read(path)?;
         let outcome = change(&mut tenants)?;
-        let text = toml::to_string(&tenants).map_err(io::Error::other).map_err(file_error(path))?;
-        Self::parse(&text).map_err(|_| TenantError::Unreadable)?;
-        daemon::write_atomically(path, text.as_bytes()).map_err(file_error(path))?;
+        tenants.write(path)?;
         Ok(outcome)
     }
 
@@ -252,6 +251,15 @@ impl Tenants {
         keys.map(|(id, _)| id.as_str())
     }
 
+    /// The same for every tenant that has keys, in one pass.
+    pub fn keys_by_tenant(&self) -> BTreeMap<&str, Vec<&str>> {
+        let mut ids = BTreeMap::<_, Vec<_>>::new();
+        for (id, key) in self.keys.iter().filter(|(_, key)| self.is_backed(key)) {
+            ids.entry(key.tenant.as_str()).or_default().push(id.as_str());
+        }
+        ids
+    }
+
     /// Fails for a key whose tenant is not in the file, as after a slip in editing it by hand.
     pub fn check_keys(&self) -> Result<(), TenantError> {
         let stray = self.keys.iter().find(|(_, key)| !self.tenants.contains_key(&key.tenant));
@@ -275,15 +283,6 @@ impl Tenants {
 
     fn tenant(&mut self, name: &str) -> Result<&mut Tenant, TenantError> {
         self.tenants.get_mut(name).ok_or_else(|| TenantError::NoSuchTenant(name.into()))
-    }
-
-    /// The parser's own messages quote the file, secrets and all, so only the line is named.
-    fn parse(text: &str) -> io::Result<Self> {
-        toml::from_str(text).map_err(|error| {
-            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            let line = before.matches('\n').count() + 1;
-            io::Error::other(format!("line {line} does not belong in a file of tenants"))
-        })
     }
 }
 

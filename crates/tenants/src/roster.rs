@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use protocol::Credits;
 
+use super::file::has_heading;
 use super::{Access, Holder, TenantError, Tenants, file_error};
 
 /// Tells one state of the file from the next, since every edit replaces the file.
@@ -49,10 +50,19 @@ impl Authority {
 }
 
 impl Roster {
-    /// Fails unless the file can be read now.
+    /// Fails for a file that cannot be read, unless it is known to be the right one. A gateway with a
+    /// damaged file lets nobody in, but must run, since it keeps its tenants' files from ending.
     pub fn open(path: PathBuf) -> Result<Self, TenantError> {
-        let latest = Mutex::new((stamp(&path), Arc::new(Tenants::read(&path)?)));
-        Ok(Self { path, latest })
+        let latest = match (stamp(&path), Tenants::read(&path)) {
+            (stamp, Ok(tenants)) => (stamp, Arc::new(tenants)),
+            (_, Err(error)) if has_heading(&path) => {
+                tracing::error!(%error, "every request is refused until the tenants can be read");
+                // No file has this stamp, and nor has a missing one.
+                (Some([-1; 4]), Arc::default())
+            }
+            (_, Err(error)) => return Err(error),
+        };
+        Ok(Self { path, latest: Mutex::new(latest) })
     }
 
     /// Looks at the file every time, so that a revoked key is refused on the very next request.

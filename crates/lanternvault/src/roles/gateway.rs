@@ -259,10 +259,15 @@ async fn list(config: &gateway::Config, out: Output) -> Result<()> {
         );
     }
     let is_known = is_whole && is_current;
-    tenants.names().try_for_each(|name| {
-        let (credit, keys) = (tenants.credit_of(name), tenants.keys_of(name).collect::<Vec<_>>());
-        let Usage { spent, bytes, versions } = gateway::usage(config, name)?;
-        let set_aside = if is_known { gateway::set_aside(config, name)?.0 } else { 0 };
+    let (names, mut keys) = (Vec::from_iter(tenants.names()), tenants.keys_by_tenant());
+    let set_aside = match is_known {
+        true => gateway::set_aside_of_each(config, &names)?,
+        false => vec![Credits::ZERO; names.len()],
+    };
+    let figures = gateway::usage_of_each(config, &names)?.into_iter().zip(set_aside);
+    names.into_iter().zip(figures).try_for_each(|(name, (usage, Credits(set_aside)))| {
+        let (credit, keys) = (tenants.credit_of(name), keys.remove(name).unwrap_or_default());
+        let Usage { spent, bytes, versions } = usage;
         let balance = credit.0.saturating_sub(spent.0).saturating_sub(set_aside);
         let (left, paid) = (count(balance, "credit"), grouped(spent.0));
         let (files, saved) = (count(versions, "file"), size(bytes));
