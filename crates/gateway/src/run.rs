@@ -25,6 +25,7 @@ use crate::{CatalogueError, Config, Error};
 const TOLD_TO_STOP: &str = "it was told to stop";
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCESS_LOG_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const ACCESS_LOG_EXPIRY_INTERVAL: Duration = Duration::from_secs(3600);
 const FOLDERS_INTERVAL: Duration = Duration::from_millis(250);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
@@ -135,7 +136,8 @@ async fn serve(
     {
         tracing::warn!(%error, "cannot rewrite the tenants with one line for each key");
     }
-    jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
+    let to_sync = access_log.clone();
+    jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || to_sync.clone().maintain());
     let (tls, certificate) = tls.unzip();
     let host_names = HostNames::new(&config.host_names, certificate);
     let server = Server::new(tls, config.read_only, access.clone(), host_names, &mut registry);
@@ -197,6 +199,7 @@ async fn serve(
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
     }
+    expire_access_log(access_log, &store, &mut jobs);
     if !config.is_alone() {
         store.share_marks(&witness);
         report_folders(folder_ids, &store, &mut jobs);
@@ -210,6 +213,14 @@ async fn serve(
         _ = timeout(RENOUNCE_PATIENCE, store.leadership.leave_no_leeway()).await;
     }
     Ok(why)
+}
+
+fn expire_access_log(log: Arc<AccessLog>, store: &Store, jobs: &mut Jobs) {
+    let shared = (log, store.leadership.clone());
+    jobs.repeat("access_log_expiry", ACCESS_LOG_EXPIRY_INTERVAL, move || {
+        let (log, leadership) = shared.clone();
+        async move { log.expire(leadership.verifiers_time().await).await }
+    });
 }
 
 /// Lets a gateway that starts learn whether it has our folders.

@@ -8,7 +8,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use client::Network;
 use daemon::blocking;
@@ -18,7 +18,7 @@ use itertools::Itertools;
 use protocol::calls::lanes::{EndOfLane, LaneEnd};
 use protocol::calls::node::ListHeldRoots;
 use protocol::calls::question::{Fate, Locate};
-use protocol::{LaneId, REPLICAS, ReplicaId, SeatInfo, SectorInfo, Window};
+use protocol::{LaneId, REPLICAS, ReplicaId, SeatInfo, SectorInfo, UnixTime, Window};
 
 use crate::error::Setback;
 use crate::masked::{BatchKey, HeldBatch, MaskedStore};
@@ -56,14 +56,17 @@ impl Reclaimer {
     pub(crate) async fn release(&self, replicas: Vec<ReplicaId>) -> Result<(), Setback> {
         let certified = self.network.certify_fates(replicas).await?.statement;
         let window = certified.window;
+        let verifiers_s = self.network.wall_clock(ASK_TIMEOUT).await?.0 / 1000;
+        let ours_s = now_s();
+        let skew_s = verifiers_s.cast_signed() - ours_s.cast_signed();
         let cut = async |(replica, fate): (ReplicaId, Fate)| {
             let wanted = fate.segments_wanted()?;
             let whereabouts = match fate {
                 Fate::Released => self.whereabouts(replica, window).await,
                 _ => Whereabouts::Unknown,
             };
-            let release = Release { replica, wanted, window, whereabouts };
-            Some((replica, self.retention.release(release, now_s())?))
+            let release = Release { replica, wanted, window, whereabouts, skew_s };
+            Some((replica, self.retention.release(release, ours_s)?))
         };
         let checks: Vec<_> = certified.fates.into_iter().map(cut).collect();
         let cuts: Vec<_> = stream::iter(checks).buffer_unordered(CONCURRENT_CHECKS).collect().await;
@@ -112,14 +115,19 @@ impl Reclaimer {
     }
 
     /// Deletes the batches that lost their place to a sealed segment, and were never seen to be saved,
-    /// once they are as old as the trash gets.
+    /// once they are as old as the trash gets, both by our clock and by the verifiers'.
     pub(crate) async fn delete_displaced_batches(&self, replica: ReplicaId, index: u32) {
         let is_sealed = self.store.segment(replica, index).is_some();
-        let is_trash = |it: &HeldBatch| {
-            let age = it.written.elapsed().unwrap_or_default();
+        let is_trash = |it: &HeldBatch, now: UnixTime| {
+            let age = Duration::from_millis(now.0.saturating_sub(UnixTime::from(it.written).0));
             is_sealed && !it.is_saved && age > self.retention.trash_period()
         };
-        self.delete_batches(replica, index, is_trash).await;
+        let ours = SystemTime::now().into();
+        if self.masked.batches.in_segment(replica, index).iter().any(|it| is_trash(it, ours))
+            && let Ok(theirs) = self.network.wall_clock(ASK_TIMEOUT).await
+        {
+            self.delete_batches(replica, index, |it| is_trash(it, theirs.min(ours))).await;
+        }
     }
 
     /// Deletes the batches that were never opened, and that their closed lanes leave out.

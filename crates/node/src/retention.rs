@@ -60,6 +60,8 @@ pub(crate) struct Release {
     /// The window in which the ledger said so.
     pub(crate) window: Window,
     pub(crate) whereabouts: Whereabouts,
+    /// How far the verifiers' clocks are ahead of ours.
+    pub(crate) skew_s: i64,
 }
 
 /// A node's notes on all its replicas.
@@ -248,7 +250,10 @@ impl Retention {
     /// How many of the replica's segments to keep, if any may be deleted now. The others that the
     /// ledger has released are in the trash from now on.
     pub(crate) fn release(&self, release: Release, now_s: u64) -> Option<u32> {
-        let Release { replica, wanted, window, whereabouts } = release;
+        let Release { replica, wanted, window, whereabouts, skew_s } = release;
+        // A period begins by the later of the two clocks, and ends by the earlier.
+        let theirs_s = now_s.saturating_add_signed(skew_s);
+        let (now_s, latest_s) = (now_s.min(theirs_s), now_s.max(theirs_s));
         let mut notes = lock(&self.notes);
         let note = notes.entry(replica).or_default();
         let is_over = |term: &Term| window > term.ends && now_s >= term.earliest_end_s;
@@ -263,7 +268,7 @@ impl Retention {
         if earlier.is_none() {
             tracing::warn!(%replica, first = wanted, in_term, "released segments go to the trash");
         }
-        let since_s = earlier.map_or(now_s, |trashed| trashed.since_s);
+        let since_s = earlier.map_or(latest_s, |trashed| trashed.since_s);
         let has_waited = Duration::from_secs(now_s.saturating_sub(since_s)) > self.trash_period
             && !self.has_lost_notes.load(Ordering::Relaxed);
         let some_stays = !has_waited || in_term > wanted;
@@ -337,7 +342,20 @@ mod tests {
     }
 
     fn release(wanted: u32, window: Window, whereabouts: Whereabouts) -> Release {
-        Release { replica: REPLICA, wanted, window, whereabouts }
+        Release { replica: REPLICA, wanted, window, whereabouts, skew_s: 0 }
+    }
+
+    #[test]
+    fn a_clock_that_jumps_does_not_empty_the_trash() {
+        const JUMP_S: u64 = 700 * DAY_S;
+        let folder = tempfile::tempdir().unwrap();
+        let retention = reopen(&folder);
+        let at = |ours_s: u64, theirs_s: u64| {
+            let skew_s = theirs_s.cast_signed() - ours_s.cast_signed();
+            retention.release(Release { skew_s, ..release(0, Window(1), Unknown) }, ours_s)
+        };
+        assert_eq!([at(0, JUMP_S), at(JUMP_S, JUMP_S), at(2 * JUMP_S, JUMP_S)], [None; 3]);
+        assert_eq!([at(JUMP_S, 2 * JUMP_S), at(2 * JUMP_S, 2 * JUMP_S)], [None, Some(0)]);
     }
 
     #[test]

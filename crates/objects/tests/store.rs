@@ -2,6 +2,8 @@
 
 #[path = "store/accounts.rs"]
 mod accounts;
+#[path = "store/clocks.rs"]
+mod clocks;
 #[path = "store/doubts.rs"]
 mod doubts;
 #[path = "store/duplicates.rs"]

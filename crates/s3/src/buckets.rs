@@ -59,6 +59,10 @@ impl Api {
         if !self.store.reads.list_objects(any).await?.items.is_empty() {
             return Err(Failure::BucketNotEmpty.into());
         }
+        // The catalogue judges by our clock whether a lock still keeps the bucket.
+        if self.store.reads.settings(&bucket).await?.object_lock.is_some() {
+            self.store.leadership.check_clock()?;
+        }
         let write = Write::bare(bucket.key(""), Kind::Deletion);
         landed(self.store.writes.write(write, authority).await?).await.map(drop)
     }

@@ -92,7 +92,8 @@ impl Api {
         let retention = retention.map_err(|why| s3_error!(MalformedXML, "{why}"))?;
         check_future(retention)?;
         let may_bypass = input.bypass_governance_retention == Some(true) && is_owner(&request)?;
-        let change = |lock: Lock| match lock.overridden_by(retention, SystemTime::now().into()) {
+        let now = self.store.leadership.passed_time()?;
+        let change = |lock: Lock| match lock.overridden_by(retention, now) {
             Some(Retention { mode: RetentionMode::Compliance, until }) => Err(s3_error!(
                 AccessDenied,
                 "this version is locked in compliance mode until {}. No key can shorten that, or \

@@ -1,6 +1,7 @@
 //! A verifier that reads its answers off the world.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
@@ -13,7 +14,8 @@ use protocol::calls::question::{
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, Refused, Submit,
+    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, ReadClock, Refused,
+    Submit,
 };
 use protocol::threshold::SignatureShare;
 use protocol::{Credits, Rejection, Statement};
@@ -33,6 +35,9 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         })
         .route::<HasBlock>(|_, _, _| async { Some(true) })
         .route::<ShowStamp>(|_, _, ShowStamp(shown)| async { Some(shown) })
+        .route::<ReadClock>(|Seat { party, .. }, _, _| async move {
+            Some(party.when(|world| Some((SystemTime::now() - world.clocks_behind).into())).await)
+        })
         .route::<BalanceOf>(|Seat { party, .. }, _, _| async move {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { Credits(13) } else { party.honestly(|world| world.balance).await })

@@ -1,6 +1,7 @@
 //! As much of a ledger as a gateway can tell apart from the real one.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
@@ -62,6 +63,8 @@ pub struct World {
     pub withholds_receipts: bool,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
+    /// How far the verifiers' clocks are behind this machine's.
+    pub clocks_behind: Duration,
     /// Every account has this much.
     pub balance: Credits,
     pub window: Window,
@@ -137,6 +140,7 @@ impl World {
             evicted: BTreeSet::new(),
             withholds_receipts: false,
             inquiries: 0,
+            clocks_behind: Duration::ZERO,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
             tick: Tick(0),

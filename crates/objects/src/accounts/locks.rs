@@ -48,7 +48,7 @@ impl Accounts {
 
     /// Turns a lock's date into the ledger's time.
     pub(crate) fn dated(&self, lock: Lock) -> Result<Lock, Failure> {
-        let last_window = match (lock.retention, self.leadership.calendar()) {
+        let last_window = match (lock.retention, self.leadership.calendar_for_locks()) {
             (None, _) => Window(0),
             (Some(retention), Some(calendar)) => calendar.window_outlasting(retention.until),
             (Some(_), None) => return Err(Failure::unconfirmed("the ledger's time is not known")),

@@ -13,7 +13,7 @@ use metadata::names::{Bucket, Name};
 use metadata::schedule::Schedule;
 use metadata::{Kind, PartId, Rent};
 use proof::CHUNK_BYTES;
-use protocol::{Credits, Outlook, Profile, Quote, TenantId, Window};
+use protocol::{Credits, Outlook, Profile, Quote, TenantId, UnixTime, Window};
 use tenants::{Authority, Bill, Roster};
 
 use self::locks::Forecasts;
@@ -117,6 +117,12 @@ impl Accounts {
     /// The age, in whole windows, of a file that was saved with this rent.
     pub(crate) fn time_since_saving(&self, rent: Rent) -> std::time::Duration {
         self.profile.window() * self.rent(0).paid.0.saturating_sub(rent.paid.0)
+    }
+
+    /// Waits until [`Leadership::passed_time`] is known.
+    pub(crate) async fn passed_time(&self) -> Result<UnixTime, Failure> {
+        self.leadership.verifiers_time().await;
+        self.leadership.passed_time()
     }
 
     fn price_of_bytes(&self, size_bytes: u64) -> Credits {

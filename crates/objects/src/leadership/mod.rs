@@ -3,6 +3,7 @@
 //! A [lease] on the ledger picks one catalogue. Its gateways keep track of each other's
 //! [membership], and each confirms the lease [before every answer](read_lease).
 
+mod clock;
 mod halt;
 mod lease;
 mod leeway;
@@ -22,6 +23,7 @@ use protocol::{LeaseId, Profile};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use self::clock::VerifiersClock;
 use self::leeway::Succession;
 use self::probe::Probe;
 use self::read_lease::Confirmations;
@@ -54,6 +56,7 @@ pub struct Leadership {
     quorum_checks: QuorumChecks,
     probe: Probe,
     stamps: Stamps,
+    clock: VerifiersClock,
 }
 
 impl Leadership {
@@ -75,6 +78,7 @@ impl Leadership {
             quorum_checks: QuorumChecks::default(),
             probe: Probe::default(),
             stamps: Stamps::default(),
+            clock: VerifiersClock::default(),
         }
     }
 }

@@ -130,7 +130,8 @@ impl Leadership {
                 }
             }
         };
-        join_all((0..ROUNDS_AT_ONCE).map(|_| take_turns())).await;
+        let rounds = join_all((0..ROUNDS_AT_ONCE).map(|_| take_turns()));
+        join(rounds, self.follow_verifiers_clock()).await;
     }
 
     /// Says whether the verifiers said yes.
@@ -194,5 +195,12 @@ impl Leadership {
     pub fn calendar(&self) -> Option<Calendar> {
         let yes = (*self.confirmations.latest.borrow())?;
         Some(Calendar::new(&self.profile, yes.said.window, yes.at.into()))
+    }
+
+    /// The same for the end of a lock, which a clock that is ahead would put in too early a window.
+    pub(crate) fn calendar_for_locks(&self) -> Option<Calendar> {
+        let yes = (*self.confirmations.latest.borrow())?;
+        let at = self.passed_time().ok()?.min(yes.at.into());
+        Some(Calendar::new(&self.profile, yes.said.window, at))
     }
 }

@@ -6,7 +6,7 @@ use catalogue::CatalogueError;
 use futures::future::join_all;
 use metadata::lock::{BucketLock, Lock};
 use metadata::names::{Bucket, Name, Serial};
-use metadata::{Metadata, Rent, now_ms};
+use metadata::{Metadata, Rent};
 use protocol::Claim;
 use tenants::Authority;
 
@@ -64,7 +64,8 @@ impl Retention {
         if entry.kind.file().is_some_and(|file| file.lock.awaits_default())
             && let Some(rent) = entry.rent
             && let Some(BucketLock { default }) = self.lock_at(&name.bucket, version, rent).await?
-            && Lock::default().with_default(default, saved_ms).until_ms() > now_ms()
+            && Lock::default().with_default(default, saved_ms).until_ms()
+                > self.leadership.passed_time()?.0.cast_signed()
             && !self.catalogue.was_unlocked(version).await?
             && self.catalogue.lock(version).await?.awaits_default()
         {

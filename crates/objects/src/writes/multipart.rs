@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use catalogue::{Added, Part, Plan, UploadNote};
 use metadata::names::{Name, Serial};
-use metadata::{Kind, PartId, is_early, now_ms};
+use metadata::{Kind, PartId, is_early};
 use protocol::SectorId;
 use tenants::Authority;
 
@@ -167,9 +167,10 @@ impl Writes {
     /// Ends uploads that were abandoned, removes the parts that a crash left without one, and writes
     /// the notes that a crash or an earlier release did not.
     pub(crate) async fn sweep_uploads(&self) -> Result<(), Failure> {
+        let now = self.accounts.passed_time().await?;
         // Folders are listed first, so that a new upload is never taken for one that is over.
-        let folders = [self.spool.uploads().await?, self.upload_notes.uploads().await?].concat();
-        let live = self.catalogue.expire_uploads(now_ms() - UPLOAD_LIFE_MS).await?;
+        let folders = [self.spool.uploads(now).await?, self.upload_notes.uploads().await?].concat();
+        let live = self.catalogue.expire_uploads(now.0.cast_signed() - UPLOAD_LIFE_MS).await?;
         for upload in folders.into_iter().filter(|upload| live.binary_search(upload).is_err()) {
             self.remove_upload(upload).await;
         }

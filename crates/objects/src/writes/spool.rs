@@ -12,7 +12,7 @@ use catalogue::{Catalogue, Spooled};
 use fair::{Permit, Quota, is_fair};
 use metadata::PartId;
 use metadata::names::Serial;
-use protocol::{Checksum, Sha256};
+use protocol::{Checksum, Sha256, UnixTime};
 use sha2::Digest;
 use tempfile::{NamedTempFile, TempDir, TempPath};
 use tenants::Authority;
@@ -236,14 +236,15 @@ impl Spool {
     }
 
     /// The uploads that have a folder. It removes the parts that were arriving at a gateway that died.
-    pub(super) async fn uploads(&self) -> io::Result<Vec<Serial>> {
+    pub(super) async fn uploads(&self, now: UnixTime) -> io::Result<Vec<Serial>> {
         let (folder, is_shared) = (self.folder.clone(), self.own != self.folder);
         daemon::blocking(move || {
             let mut uploads = Vec::new();
             for entry in std::fs::read_dir(folder)? {
                 let entry = entry?;
                 uploads.extend(entry.file_name().to_str().and_then(Serial::parse));
-                let age = entry.metadata().ok().and_then(|it| it.modified().ok()?.elapsed().ok());
+                let written = entry.metadata().and_then(|it| it.modified()).map(UnixTime::from);
+                let age = written.ok().map(|it| Duration::from_millis(now.0.saturating_sub(it.0)));
                 if is_shared && age > Some(ABANDONED_AFTER) {
                     _ = match entry.path() {
                         path if is_pinned(&path) => std::fs::remove_dir_all(path),

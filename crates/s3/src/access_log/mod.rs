@@ -24,6 +24,7 @@ use futures::{Stream, StreamExt, stream};
 use jiff::Timestamp;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
+use protocol::UnixTime;
 pub use tenants::AccessRecord;
 use tokio::time::timeout;
 
@@ -56,9 +57,17 @@ pub struct AccessLog {
 struct Files {
     open: HashMap<Author, OpenFile>,
     unsynced: Vec<Arc<File>>,
-    /// When the folder was last pruned, and how much we have added since.
-    pruned_s: i64,
-    added_bytes: u64,
+    /// How much we have added since we last made room, if we have done that yet.
+    added_bytes: Option<u64>,
+    /// The verifiers' time, when we were last told it.
+    verifiers_s: i64,
+}
+
+impl Files {
+    /// A file that was dated by a clock that is behind would soon be deleted as old.
+    fn now_s(&self) -> i64 {
+        Timestamp::now().as_second().max(self.verifiers_s)
+    }
 }
 
 /// Whose lines share a file.
@@ -139,32 +148,47 @@ impl AccessLog {
         Ok(files.then(move |file| daemon::blocking(move || lines_since(&file.path, since))))
     }
 
-    /// Syncs what has been written, and deletes old files when it is time to.
+    /// Syncs what has been written, and makes room when enough has been added.
     pub async fn maintain(self: Arc<Self>) -> io::Result<()> {
         daemon::blocking(move || {
-            let now_s = Timestamp::now().as_second();
             let mut files = lock(&self.files);
+            let now_s = files.now_s();
             files.open.retain(|_, file| file.has_room(now_s));
             let unsynced = std::mem::take(&mut files.unsynced);
-            let is_due =
-                files.added_bytes > self.max_bytes / 16 || now_s > files.pruned_s + FILE_SPAN_S;
+            let is_due = files.added_bytes.is_none_or(|added| added > self.max_bytes / 16);
             if is_due {
-                (files.pruned_s, files.added_bytes) = (now_s, 0);
+                files.added_bytes = Some(0);
             }
             drop(files);
             if is_due {
-                let quarter = self.max_bytes / 4;
-                retention::prune(&self.folder_of(Class::Signed), 3 * quarter, now_s)?;
-                retention::prune(&self.folder_of(Class::Anonymous), quarter, now_s)?;
+                // Nothing is old at the start of time.
+                self.prune(0)?;
             }
             unsynced.iter().try_for_each(|file| file.sync_data())
         })
         .await
     }
 
+    /// Deletes the files that are too old both by our clock and by the verifiers'.
+    pub async fn expire(self: Arc<Self>, verifiers_time: UnixTime) -> io::Result<()> {
+        daemon::blocking(move || {
+            let verifiers_s = (verifiers_time.0 / 1000).cast_signed();
+            lock(&self.files).verifiers_s = verifiers_s;
+            self.prune(verifiers_s.min(Timestamp::now().as_second()))
+        })
+        .await
+    }
+
+    fn prune(&self, now_s: i64) -> io::Result<()> {
+        let quarter = self.max_bytes / 4;
+        retention::prune(&self.folder_of(Class::Signed), 3 * quarter, now_s)?;
+        retention::prune(&self.folder_of(Class::Anonymous), quarter, now_s)
+    }
+
     fn write(&self, author: Author, lines: &[u8]) -> io::Result<()> {
-        let Files { open, unsynced, added_bytes, .. } = &mut *lock(&self.files);
-        let now_s = Timestamp::now().as_second();
+        let mut files = lock(&self.files);
+        let now_s = files.now_s();
+        let Files { open, unsynced, added_bytes, .. } = &mut *files;
         let last = open.remove(&author).filter(|file| file.has_room(now_s));
         let (mut current, file) = match last.and_then(OpenFile::resume) {
             Some(resumed) => resumed,
@@ -179,7 +203,7 @@ impl AccessLog {
         if !unsynced.iter().any(|other| Arc::ptr_eq(other, &file)) {
             unsynced.push(file);
         }
-        *added_bytes += lines.len() as u64;
+        *added_bytes = added_bytes.map(|added| added + lines.len() as u64);
         open.insert(author, current);
         outcome
     }
@@ -239,6 +263,22 @@ fn lines_since(path: &Path, since: Timestamp) -> io::Result<Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_file_is_deleted_as_old_only_when_both_clocks_say_so() {
+        const YEAR_S: i64 = 366 * 24 * 3600;
+        let folder = tempfile::tempdir().unwrap();
+        let log = AccessLog::new(folder.path().into(), None, &mut Registry::default());
+        let (lab, now_s) = (folder.path().join("signed/lab"), Timestamp::now().as_second());
+        for start_s in [now_s - 2 * YEAR_S, now_s] {
+            OpenFile::create(&lab, start_s, "key").unwrap();
+        }
+        for (verifiers_s, left) in [(now_s - 2 * YEAR_S, 2), (now_s + 2 * YEAR_S, 1)] {
+            log.clone().maintain().await.unwrap();
+            log.clone().expire(UnixTime(verifiers_s.cast_unsigned() * 1000)).await.unwrap();
+            assert_eq!(retention::files_in(&lab).unwrap().len(), left);
+        }
+    }
 
     #[tokio::test]
     async fn an_idle_key_holds_no_file_open_and_goes_on_in_the_same_one() {

@@ -24,6 +24,7 @@ struct KeyLog {
 
 /// Deletes the files that are too old. Then, until the rest fit, it deletes the oldest file of the
 /// busiest key of the busiest tenant, so that a flood shortens no history but its own.
+/// `now_s` must not rest on one machine's clock.
 pub(super) fn prune(folder: &Path, max_bytes: u64, now_s: i64) -> io::Result<()> {
     let remove = |file: &LogFile| unless_absent(fs::remove_file(&file.path)).map(drop);
     let mut tenants: Vec<Vec<KeyLog>> = Vec::new();
