@@ -467,3 +467,4 @@ These are fixed, or went with the code that had them:
 - [A second loss in a listed sector can undo a later copy](open-copy-lost-after-its-sector.md)
 - [A tenants' file that was cut short lifted a key's limits](bug-cut-tenants-file.md)
 - [A clock that jumped ahead erased the access log and unfinished uploads](bug-clock-jump-deleted-data.md)
+- [The access log lost lines under load](bug-access-log-lost-lines-under-load.md)

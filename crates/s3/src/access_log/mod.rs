@@ -7,6 +7,7 @@
 //!
 //! A line is in its file before the request is answered, and is synced within about a second.
 
+mod queue;
 mod retention;
 
 use std::collections::HashMap;
@@ -15,25 +16,24 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use fair::TenantTurns;
 use futures::{Stream, StreamExt, stream};
 use jiff::Timestamp;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use protocol::UnixTime;
 pub use tenants::AccessRecord;
-use tokio::time::timeout;
+use tokio::time::Instant;
+
+use self::queue::Queue;
 
 const DEFAULT_MAX_BYTES: u64 = 4 << 30;
 /// A file takes no more lines once it is this old, or this large.
 const FILE_SPAN_S: i64 = 3600;
 const FILE_BYTES: u64 = 4 << 20;
-/// A request goes ahead without its line, rather than wait longer for a disk that is in trouble.
-const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Anonymous requests have files, room and a queue of their own, so that a flood of them can neither
 /// delay nor push out the lines of signed ones.
@@ -48,8 +48,8 @@ pub struct AccessLog {
     folder: PathBuf,
     max_bytes: u64,
     files: Mutex<Files>,
-    /// One for each class.
-    turns: [TenantTurns; 2],
+    queue: Queue,
+    wait_seconds: Histogram,
     lost: Counter,
 }
 
@@ -91,12 +91,18 @@ struct OpenFile {
 impl AccessLog {
     /// The logs in `folder` may take `max_bytes` together, if not the default.
     pub fn new(folder: PathBuf, max_bytes: Option<u64>, registry: &mut Registry) -> Arc<Self> {
-        let help = "Lines that could not be written to the access log in time";
+        let help = "Lines of the access log whose disk failed or hung";
         Arc::new(Self {
             folder,
             max_bytes: max_bytes.unwrap_or(DEFAULT_MAX_BYTES),
             files: Mutex::default(),
-            turns: [(); 2].map(|()| TenantTurns::new(2)),
+            queue: Queue::default(),
+            wait_seconds: daemon::registered(
+                registry,
+                "access_log_wait_seconds",
+                "How long requests wait for their lines of the access log",
+                Histogram::new(exponential_buckets(1e-4, 4., 10)),
+            ),
             lost: daemon::registered(registry, "access_log_lost_lines", help, Counter::default()),
         })
     }
@@ -107,22 +113,18 @@ impl AccessLog {
         let class = if first.key_id.is_some() { Class::Signed } else { Class::Anonymous };
         let key_hash = blake3::hash(first.key_id.as_deref().unwrap_or_default().as_bytes());
         let signer = key_hash.to_hex()[..16].to_owned();
-        let (log, author) = (self.clone(), Author { class, tenant: tenant.into(), signer });
+        let (author, began) = (Author { class, tenant: tenant.into(), signer }, Instant::now());
         let append = async {
             let mut lines = Vec::new();
             for record in records {
                 serde_json::to_writer(&mut lines, record)?;
                 lines.push(b'\n');
             }
-            let turn = self.turns[class as usize].turn().await;
-            let write = move || {
-                let _turn = turn;
-                log.write(author, &lines)
-            };
-            daemon::blocking(write).await
+            self.write_in_turn(author, lines).await
         };
-        let late = |_| Err(io::ErrorKind::TimedOut.into());
-        if let Err(error) = timeout(APPEND_TIMEOUT, append).await.unwrap_or_else(late)
+        let outcome = append.await;
+        self.wait_seconds.observe(began.elapsed().as_secs_f64());
+        if let Err(error) = outcome
             && self.lost.inc_by(records.len() as u64) == 0
         {
             let folder = self.folder.display();
