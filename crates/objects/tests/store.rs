@@ -12,6 +12,8 @@ mod duplicates;
 mod lost_sectors;
 #[path = "store/renewals.rs"]
 mod renewals;
+#[path = "store/runs.rs"]
+mod runs;
 #[path = "store/seals.rs"]
 mod seals;
 #[path = "store/unclosed.rs"]

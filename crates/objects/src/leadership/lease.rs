@@ -91,10 +91,14 @@ impl Leadership {
     /// Only the first call counts, since a run saves under one lease.
     pub(crate) fn open_sectors(self: &Arc<Self>, lease: LeaseId) {
         if self.saving_under.set(lease).is_ok() {
-            let claiming = self.clone();
+            // We own the archive, so a strong reference would keep both beyond the end of the run.
+            let claiming = Arc::downgrade(self);
             self.archive.open_sectors(Some(lease), move |sector| {
-                let leadership = claiming.clone();
-                async move { leadership.claim_sector(sector).await }
+                let leadership = claiming.upgrade();
+                async move {
+                    let Some(leadership) = leadership else { return false };
+                    leadership.claim_sector(sector).await
+                }
             });
         }
     }
