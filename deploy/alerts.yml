@@ -147,12 +147,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Uploads are refused: too few nodes have room, or the gateway has too little credit."
-      - alert: CatalogueIsIncomplete
+      - alert: GatewayIsClosed
         expr: catalogue_unread_sectors > 0
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "Listings and reads of older files are refused, or out of date if that is allowed. The log names the sectors: bring a node of each back, or name them in `lost_sectors`."
+          summary: "The gateway serves nothing, because it cannot read some sectors. Its log names them: bring a node of each back, or evict the nodes that are gone and name the sectors in `lost_sectors`."
       - alert: AccessLogLosesLines
         expr: increase(access_log_lost_lines_total[10m]) > 0
         labels: { severity: ticket }

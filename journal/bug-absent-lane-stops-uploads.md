@@ -1,5 +1,7 @@
 # A lane whose nodes were all away stopped every upload
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Found by** an independent tester, a model, who killed everything and kept three of ten nodes away. They held only an unused lane. Every put got 503 for the 50 s that the tester waited, and `status` warned of nothing. Release 0.2.0 resumes in 5 s.
 
 **The cause.** [A verifier that has restarted withholds a lane's tip](bug-late-witness-of-a-lane.md) until one of its nodes answers, and a starting gateway waited for every lane to close.

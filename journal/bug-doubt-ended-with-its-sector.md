@@ -1,5 +1,7 @@
 # A deleted file returned once the lost sector with its tombstone had ended
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Found by** an independent tester, a model.
 
 **How it showed.** A tombstone's sector was given up, and the file rightly gave 503. That sector ended. A rebuild with an older usage file, or with none, then served the file with a plain 200.

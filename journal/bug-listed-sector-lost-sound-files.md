@@ -1,5 +1,7 @@
 # A rebuild dropped the sound files of a sector in `lost_sectors`
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Found by** an independent tester, a model.
 
 **How it showed.** One segment was lost, so the operator named its sector. The files in the other segments were renewed, so the setting had to stay. A later rebuild began while the nodes were restarting. Those files then gave 404, and nothing renewed them.

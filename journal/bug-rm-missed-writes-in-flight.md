@@ -21,5 +21,5 @@ The test is `folders::a_key_that_is_revoked_while_its_listing_waits_for_writes_g
 
 ## A listing that may lack files
 
-If the operator allows answers from [an incomplete catalogue](../docs/operations/s3.md#an-incomplete-catalogue), a listing can leave files out. `rm -r` and `get` of a folder only warned of that, and exited 0.
+If the operator allows answers from [an incomplete catalogue](complete-or-closed.md), a listing can leave files out. `rm -r` and `get` of a folder only warned of that, and exited 0.
 They now deal with all that is listed, and then fail. `get` of a single file still only warns. The two tests `rebuilds::a_dark_sector_hides_no_other_file_and_is_merged_into_sqlite` and `…_into_postgres` check this, and the first was seen to fail without it.

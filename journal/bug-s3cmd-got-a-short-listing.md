@@ -1,5 +1,7 @@
 # s3cmd got a listing that lacked files, and deleted their last copies
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Who found it.** An independent tester, a model.
 
 **How it showed.** With `serve_incomplete_after_s` and an unread sector, `s3cmd sync --delete-removed` deleted the local copy of an unread file, and exited 0.

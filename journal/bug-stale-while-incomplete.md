@@ -1,5 +1,7 @@
 # A rebuilt gateway served overwritten versions
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Who found it.** [An earlier independent review](rebuilding-with-gaps.md#after-an-independent-review) objected to it, and an independent review of f3a18aa and an independent check of the promises both showed it.
 
 **How it showed.** A file was overwritten, the three nodes with the new version went down, and the gateway lost its disk. With the default settings it then answered 200 with the old bytes, and listed deleted files.

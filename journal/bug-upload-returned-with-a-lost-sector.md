@@ -1,5 +1,7 @@
 # An aborted upload was listed again once a sector was given up
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Found by** a model, by reading the code.
 
 **How it showed.** A catalogue was put back from before an abort, and the sector with that abort was named in `lost_sectors`. The upload was then listed, so a client could resume it. An old catalogue alone did no harm, since it reads the abort back.

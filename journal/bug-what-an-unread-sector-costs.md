@@ -1,5 +1,7 @@
 # Four bugs of an unread sector
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Found by** the project's own review. Their tests are in `objects`.
 
 They have one cause. The only record of what a sector holds is in that sector, so a gateway cannot tell apart two histories that differ only there. A second copy of each entry in another sector would make all four rarer, and [was rejected](rebuilding-with-gaps.md) because both can be dark.

@@ -1,5 +1,7 @@
 # A second loss in a listed sector can undo a later copy
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Open. Found by** an independent tester, a model, by reading the code.
 
 **How it shows.** A sector is given up. A file in one of its sound segments is later copied over a newer file. That segment is then lost too, and so is the catalogue. The rebuild serves the file that the copy had replaced, with a plain 200. [An outage alone](bug-listed-sector-lost-sound-files.md) no longer does this.

@@ -1,5 +1,7 @@
 # A read by version shows no tags and no lock while a sector is unread
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 **Open. Found by** a model, by reading the code.
 
 **How it shows.** While an unread sector may have changed a version's tags or lock, `GetObject` and `HeadObject` leave out `x-amz-tagging-count` and the `x-amz-object-lock-*` headers. They also do so for tags or a lock that are in doubt. A client that goes by these takes the file for untagged and unlocked. Asking for the tags or the lock itself gives 503, and the lock stays in force.

@@ -1,5 +1,7 @@
 # Rebuilding with gaps
 
+*This page describes the code at b08ee0dd, which has since been removed.* [A later page](complete-or-closed.md) has what replaced it.
+
 A catalogue is rebuilt from the entries on the network. An independent check found two ways in which the network does not have them all. No timings were taken for this page.
 
 ## A sector that cannot be read

@@ -1,7 +1,7 @@
 //! Finding files again, with nothing but the network and the gateway's key. An entry that names a
 //! batch which was never saved is no file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeDigest};
 use protocol::{
-    Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
+    Certified, Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, Saved,
+    SectorId, Within,
 };
 
 use super::Archive;
@@ -73,6 +74,12 @@ type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
 
 type Recorded = Box<dyn Fn(DataRoot, Vec<u64>) -> BoxFuture<'static, Vec<u64>> + Send + Sync>;
 
+/// Pieces that the caller has receipts for, each with its proof and the certificate that this needs.
+type KnownPieces = HashMap<PieceId, (PieceProof, Arc<Certified<Saved>>)>;
+
+/// A piece's batch, and its chunks there.
+type PieceId = (DataRoot, Range<u32>);
+
 /// Calls [`Archive::open_sectors`], which a gateway that is catching up has not done yet.
 pub type OpenSectors = Box<dyn Fn() + Send + Sync>;
 
@@ -81,6 +88,7 @@ struct Home<'a> {
     archive: &'a Archive,
     survey: &'a Survey,
     recorded: &'a Recorded,
+    known: &'a KnownPieces,
     found: FoundBatch,
     certification: Certification,
     tree: DataTree,
@@ -94,6 +102,7 @@ pub struct Recovery {
     archive: Archive,
     survey: Survey,
     recorded: Recorded,
+    known: KnownPieces,
 }
 
 impl Recovery {
@@ -105,7 +114,24 @@ impl Recovery {
             archive: archive.clone(),
             survey,
             recorded: Box::new(|_, _| async { Vec::new() }.boxed()),
+            known: KnownPieces::new(),
         }
+    }
+
+    /// Gives it receipts whose pieces other entries may share. Those pieces are not looked for, so
+    /// such an entry is recovered even while their nodes are away.
+    pub fn sharing(mut self, receipts: &[Receipt]) -> Self {
+        for receipt in receipts {
+            let certificates = Vec::from_iter(receipt.certificates.iter().cloned().map(Arc::new));
+            for placed in receipt.claim.placed_pieces() {
+                let wanted = receipt.certificate(&placed.proof.place);
+                if let Some(certificate) = certificates.iter().find(|it| Some(&***it) == wanted) {
+                    let known = (placed.proof.clone(), certificate.clone());
+                    self.known.insert((placed.batch, placed.piece.chunks()), known);
+                }
+            }
+        }
+        self
     }
 
     /// Has it leave out the entries that the caller has. `recorded` is given a batch and versions
@@ -203,7 +229,7 @@ impl Recovery {
         found: FoundBatch,
         bytes: Option<Bytes>,
     ) -> Result<Entries, RecoverError> {
-        let Self { archive, survey, recorded } = self;
+        let Self { archive, survey, recorded, known } = self;
         let directory = &archive.0.keys.directory;
         let read = async |chunks| archive.0.reader.chunks(&found.span(chunks)).await;
         // Most bytes are in large files' segments, and one chunk shows that those have no entries.
@@ -226,14 +252,14 @@ impl Recovery {
             Record::Spilled(..) => None,
         };
         let versions = records.iter().filter_map(|(record, _)| version_of(record)).collect();
-        let known = recorded(found.batch.hash, versions).await;
-        records.retain(|(record, _)| version_of(record).is_none_or(|it| !known.contains(&it)));
+        let held = recorded(found.batch.hash, versions).await;
+        records.retain(|(record, _)| version_of(record).is_none_or(|it| !held.contains(&it)));
         if records.is_empty() {
             return Ok(Vec::new());
         }
         let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
         let certification = survey.certify(&found).await?;
-        let home = Home { archive, survey, recorded, found, certification, tree };
+        let home = Home { archive, survey, recorded, known, found, certification, tree };
         let mut receipts = Vec::new();
         for (record, filed) in records {
             let edges = filed.edges(&bytes, &home.tree);
@@ -269,6 +295,12 @@ impl Home<'_> {
         let floor = self.survey.floors.of_entry.as_ref().and_then(|floor_of| floor_of(&claim));
         let floor = floor.unwrap_or_default();
         for piece in &pieces {
+            let known = piece.batch.and_then(|batch| self.known.get(&(batch, piece.chunks())));
+            if let Some((proof, certificate)) = known {
+                certificates.insert(proof.place.certificate(), certificate.clone());
+                claim.pieces.push(proof.clone());
+                continue;
+            }
             let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
             let (place, certificate) = match piece.batch {
                 Some(_) => self.survey.certify(&found).await?,

@@ -59,9 +59,10 @@ pub struct Statement {
     /// See [`Catalogue::doubt_files_below`].
     #[serde(default)]
     pub files_doubted_below: Serial,
-    /// That serial when each of these sectors was given up.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub given_up: BTreeMap<SectorId, Serial>,
+    /// The sectors that have been given up. No later write shares a piece in one, so losing more of
+    /// it calls for no new doubt.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_sectors: BTreeSet<SectorId>,
     #[serde(default)]
     pub tombstones_extension: Extension,
     #[serde(default)]

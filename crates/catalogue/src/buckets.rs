@@ -36,14 +36,6 @@ impl Catalogue {
         Ok(is_known)
     }
 
-    /// Whether a bucket was made, or took a file, after this serial.
-    pub async fn was_in_use_after(&self, bucket: &Bucket, serial: Serial) -> Result<bool> {
-        let sql =
-            "SELECT 1 FROM versions WHERE bucket = ?1 AND -age > ?2 AND etag IS NOT NULL LIMIT 1";
-        let bucket = bucket.clone();
-        self.db.read(move |db| exists(db, sql, (id(db, &bucket)?, serial.0))).await
-    }
-
     /// A tenant's buckets in order, each with when it was made.
     pub async fn buckets(&self, tenant: String) -> Result<Vec<(String, i64)>> {
         let sql = "SELECT name, modified_ms FROM live_buckets WHERE tenant = ?1 ORDER BY name";

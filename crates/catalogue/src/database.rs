@@ -41,7 +41,7 @@ struct Reader(Box<dyn Connection>, u64);
 #[derive(Clone)]
 pub enum Site {
     Sqlite(PathBuf),
-    /// A file that is used even if it is a torn copy, since the operator has accepted stale answers.
+    /// A file that is used even if it is a torn copy, by a read-only gateway that then lists nothing.
     UncheckedSqlite(PathBuf),
     Postgres(Link),
 }

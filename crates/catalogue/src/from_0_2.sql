@@ -1,4 +1,4 @@
--- From the schema of release 0.2, 5031f425, to schema.sql.
+-- From the schema of release 0.2, 5031f425, to that of release 0.2.1.
 
 -- Earlier gateways cannot use the result, so they are fenced, and their writes in flight are settled.
 UPDATE runs SET retired = 1;

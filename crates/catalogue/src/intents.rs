@@ -12,7 +12,7 @@ use metadata::PartId;
 use metadata::encryption::encrypted_parts;
 use metadata::names::{Bucket, Name, Serial};
 use metadata::{Kind, Metadata, Tags};
-use protocol::{Checksum, Claim, Credits, SectorId};
+use protocol::{Checksum, Claim, Credits, Receipt, SectorId};
 
 use super::group::Groupable;
 use super::locks::{self, LockChange, lock_slot};
@@ -20,7 +20,7 @@ use super::premises::{DefaultLocks, Premises};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, all_rows, exists, first, run, run_rows};
 use super::{
-    Catalogue, CatalogueError, Result, RunId, advances, buckets, doubts, gaps, runs, serials, tags,
+    Catalogue, CatalogueError, Result, RunId, advances, buckets, doubts, runs, serials, tags,
     uploads, versions,
 };
 
@@ -56,8 +56,10 @@ pub struct Intent {
     pub advance: Credits,
     /// All that the tenant was ever given.
     pub credit: Credits,
-    /// None of its pieces will be in a sector before this.
+    /// None of its new pieces will be in a sector before this.
     pub floor: SectorId,
+    /// The version whose pieces it shares.
+    pub source: Option<Serial>,
 }
 
 /// What the key's newest version must be for a write to go ahead.
@@ -267,9 +269,25 @@ impl Catalogue {
     }
 
     pub async fn floors(&self) -> Result<WriteFloors> {
-        let floor = |row: &Row| Ok((row.get(0)?, SectorId(row.get(1)?)));
-        let read = move |db: Db| all(db, "SELECT version, floor FROM intents", (), floor);
+        let floor = |row: &Row| Ok((row.get(0)?, (SectorId(row.get(1)?), row.get::<i64>(2)? > 0)));
+        let read = move |db: Db| all(db, "SELECT version, floor, source FROM intents", (), floor);
         Ok(WriteFloors(self.db.read(read).await?.into_iter().collect()))
+    }
+
+    /// The receipts whose pieces the writes in flight share: the sources of copies, and the parts that
+    /// were saved ahead of a completion.
+    pub async fn shared_in_flight(&self) -> Result<Vec<Receipt>> {
+        let sql = "SELECT source FROM intents WHERE source > 0
+                   UNION SELECT saved_parts.version FROM intents CROSS JOIN saved_parts
+                   WHERE saved_parts.upload = intents.upload";
+        let read = move |db: Db| all(db, sql, (), |row| row.get(0).map(Serial));
+        let mut receipts = Vec::new();
+        for version in self.db.read(read).await? {
+            if let Some(claim) = self.claim(version).await? {
+                receipts.extend(self.receipt_unless_ended(claim).await?);
+            }
+        }
+        Ok(receipts)
     }
 
     /// While `doubting`, no answer is given that a write in flight could change.
@@ -296,16 +314,17 @@ impl Catalogue {
     }
 }
 
-/// The floor of each write in flight, by its version.
-pub struct WriteFloors(HashMap<u64, SectorId>);
+/// The floor of each write in flight, and whether it shares older pieces, by its version.
+pub struct WriteFloors(HashMap<u64, (SectorId, bool)>);
 
 impl WriteFloors {
     pub fn lowest(&self) -> Option<SectorId> {
-        self.0.values().min().copied()
+        self.0.values().map(|&(floor, _)| floor).min()
     }
 
     pub fn of(&self, claim: &Claim) -> Option<SectorId> {
-        self.0.get(&claim.entry.label.version).copied()
+        let &(floor, shares) = self.0.get(&claim.entry.label.version)?;
+        (!shares).then_some(floor)
     }
 }
 
@@ -331,10 +350,10 @@ impl Groupable for Intent {
         let rows = going.map(|(intent, (version, _))| {
             let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
             let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
-            let [upload, retags] =
-                [intent.upload, intent.retags].map(|it| it.unwrap_or_default().0);
+            let [upload, retags, source] =
+                [intent.upload, intent.retags, intent.source].map(|it| it.unwrap_or_default().0);
             let (key, print) = (key.as_bytes(), intent.print());
-            (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags)
+            (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags, source)
         });
         run_rows(db, "INSERT INTO intents VALUES {rows}", rows)?;
         shared.write_back(db).map(|()| turns)
@@ -581,6 +600,7 @@ impl Intent {
             advance: Credits::ZERO,
             credit,
             floor,
+            source: None,
         }
     }
 
@@ -608,7 +628,7 @@ impl Intent {
         let Some(newest) = newest else { return Ok(None) };
         // Any other write that has been answered makes a new version when it is sent again.
         let is_idempotent = match self.retags {
-            Some(_) => !gaps::any(db)? && newest >= doubts::below(db)?,
+            Some(_) => newest >= doubts::below(db)?,
             None => matches!(self.condition, Some(Condition::AbsentOrSame)),
         };
         // A file whose tags or lock have changed is no longer what this write would make.

@@ -1,4 +1,5 @@
-//! Which files may have been saved while an unread sector hid their bucket's default lock.
+//! Which files may have been saved while an unread sector hid their bucket's default lock. Only
+//! releases up to 0.2.1 saved files in that state.
 
 use metadata::Kind;
 use metadata::lock::BucketLock;

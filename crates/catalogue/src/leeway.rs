@@ -76,7 +76,7 @@ impl Catalogue {
 /// A predecessor may not have recorded an entry that we read back, and would go on showing what came
 /// before it. So until it is outwaited, the entry's key is in doubt, as that of a write in flight is.
 pub(crate) fn keep_in_doubt(db: Db, label: &Label) -> Result<()> {
-    let sql = "INSERT INTO intents SELECT ?1, 0, ?2, ?3, ?4, ?5, 0, ?6, 0, 0 FROM head
+    let sql = "INSERT INTO intents SELECT ?1, 0, ?2, ?3, ?4, ?5, 0, ?6, 0, 0, 0 FROM head
                WHERE outwaited <> lease ON CONFLICT DO NOTHING";
     let (unused, key) = (-label.version.cast_signed(), label.key.as_bytes());
     run(db, sql, (unused, &label.tenant, &label.bucket, key, &b""[..], i64::MAX))

@@ -78,8 +78,7 @@ pub use self::database::Site;
 use self::doubts::DoubtedBelow;
 pub use self::dues::Due;
 pub use self::duplicates::batches_of;
-use self::gaps::IncompleteCache;
-pub use self::gaps::{Gap, Incomplete};
+pub use self::gaps::Gap;
 pub use self::intents::{Basis, Began, Condition, Intent, Turn, fingerprint, fingerprint_of};
 pub use self::leeway::Seats;
 pub use self::link::Link;
@@ -102,7 +101,6 @@ pub struct Catalogue {
     /// See [`Catalogue::doubt_files_paid_before`].
     doubted_before: AtomicU32,
     doubted_below: DoubtedBelow,
-    incomplete: IncompleteCache,
     is_migrated: AtomicBool,
     known_buckets: Mutex<HashSet<Bucket>>,
     /// The least serial that this gateway has newly recorded since the rescue last asked.
@@ -134,9 +132,9 @@ type Result<T> = std::result::Result<T, CatalogueError>;
 impl Catalogue {
     pub async fn open(site: Site) -> Result<Self> {
         let db = Database::open(site).await?;
-        let (incomplete, doubted_below) = (IncompleteCache::default(), DoubtedBelow::default());
-        let caches = (incomplete.clone(), doubted_below.clone());
-        db.read(move |db| caches.0.refresh(db).and(caches.1.refresh(db))).await?;
+        let doubted_below = DoubtedBelow::default();
+        let cache = doubted_below.clone();
+        db.read(move |db| cache.refresh(db)).await?;
         let (doubting, doubted_before, known_buckets, oldest_news, witness, schedule) =
             Default::default();
         Ok(Self {
@@ -144,7 +142,6 @@ impl Catalogue {
             doubting,
             doubted_before,
             doubted_below,
-            incomplete,
             is_migrated: AtomicBool::new(false),
             known_buckets,
             oldest_news,
@@ -160,7 +157,6 @@ impl Catalogue {
 
     pub fn register(&self, registry: &mut Registry) {
         self.db.register(registry);
-        self.incomplete.register(registry);
     }
 
     /// Waits until the database may have been replaced. It must then be opened, and doubted, anew.

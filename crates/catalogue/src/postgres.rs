@@ -137,10 +137,12 @@ impl Postgres {
             return Err(schema::too_old());
         }
         // Without its last rows, `migrations` passes a schema off as an earlier one.
-        let sql = "SELECT 1 FROM pg_attribute
-                   WHERE attrelid = to_regclass('head') AND attname = 'reviewed_through'";
+        let sql =
+            "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?1) AND attname::text = ?2";
+        let has_column = |table: &str, column: &str| exists(self, sql, (table, column));
         if (version == schema::RELEASE_0_1 && !self.has_table("lost_entries")?)
-            || (version == schema::RELEASE_0_2 && exists(self, sql, ())?)
+            || (version == schema::RELEASE_0_2 && has_column("head", "reviewed_through")?)
+            || (version == schema::RELEASE_0_2_1 && has_column("gaps", "own_root")?)
         {
             return Err(marks::partly_restored());
         }

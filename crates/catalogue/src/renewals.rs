@@ -11,7 +11,7 @@ use protocol::{Credits, Window};
 
 use super::dues::{self, Due, FILES_AT_ONCE};
 use super::sql::{Db, all, run};
-use super::{Catalogue, Intent, Result, Turn, gaps, intents, locks};
+use super::{Catalogue, Intent, Result, Turn, intents, locks};
 
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 
@@ -33,8 +33,6 @@ pub enum Reservation {
     TooLittleCredit,
     /// An earlier renewal may still land.
     Contended,
-    /// A sector that has not been read may hold a renewal of the same files.
-    Incomplete,
 }
 
 impl Catalogue {
@@ -54,10 +52,6 @@ impl Catalogue {
     /// listed, once nothing is owed for that time anyway.
     pub async fn forget_renewals(&self, now: Window, forgiven: Window) -> Result<()> {
         let forget_some = move |db: Db| {
-            // The claim is what keeps an entry from being charged again when a gap is read again.
-            if gaps::any(db)? {
-                return Ok(false);
-            }
             locks::forget_orphans(db)?;
             let sql = "SELECT version FROM renewals WHERE ends < ?1 ORDER BY ends LIMIT ?2";
             let ended = all(db, sql, (now.0, FORGOTTEN_AT_ONCE), |row| row.get::<i64>(0))?;
@@ -79,9 +73,6 @@ fn begin(
     mut tried: Tried,
     intent: Intent,
 ) -> Result<Reservation> {
-    if gaps::any(db)? {
-        return Ok(Reservation::Incomplete);
-    }
     if intents::is_flying(db, &intent.name)? {
         return Ok(Reservation::Contended);
     }

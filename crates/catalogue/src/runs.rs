@@ -99,16 +99,14 @@ impl Catalogue {
         beats: i64,
         silent: Vec<Run>,
     ) -> Result<Option<Vec<Run>>> {
-        let (incomplete, doubted_below) = (self.incomplete.clone(), self.doubted_below.clone());
+        let doubted_below = self.doubted_below.clone();
         let write = move |db: Db| {
             let sql =
                 "UPDATE runs SET beats = beats + 1 WHERE id = ?1 AND beats >= ?2 AND retired = 0";
             if !changes(db, sql, (ours.0, beats))? {
                 return Ok(None);
             }
-            // A gap can leave doubts, which must be known before it is seen to have closed.
             doubted_below.refresh(db)?;
-            incomplete.refresh(db)?;
             for peer in &silent {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;
@@ -153,12 +151,11 @@ impl Catalogue {
 
     /// Takes the word of a run, ours or another, that the catalogue is level with the network.
     pub async fn become_level(&self, ours: RunId, witness: RunId) -> Result<()> {
-        let (incomplete, doubted_below) = (self.incomplete.clone(), self.doubted_below.clone());
+        let doubted_below = self.doubted_below.clone();
         let write = move |db: Db| {
             [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
             serials::raise_above_recorded(db)?;
             doubted_below.refresh(db)?;
-            incomplete.refresh(db)?;
             // No later run may answer on a confirmation of the lease that has been left behind.
             run(db, "UPDATE head SET old_lease = lease", ())?;
             run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))

@@ -11,11 +11,13 @@ use super::sql::{Db, exists};
 use super::{Catalogue, CatalogueError, Result, cross_check};
 
 pub(crate) const SCHEMA: &str = include_str!("schema.sql");
-pub(crate) const VERSION: i64 = 26;
+pub(crate) const VERSION: i64 = 27;
 pub(crate) const RELEASE_0_1: i64 = 24;
 pub(crate) const RELEASE_0_2: i64 = 25;
+pub(crate) const RELEASE_0_2_1: i64 = 26;
 const FROM_0_1: &str = include_str!("from_0_1.sql");
 const FROM_0_2: &str = include_str!("from_0_2.sql");
+const FROM_0_2_1: &str = include_str!("from_0_2_1.sql");
 
 const HOW_TO_REBUILD: &str = "stop its gateways, and move catalogue.sqlite* away or give \
                               PostgreSQL an empty database. It is then rebuilt from the network";
@@ -42,8 +44,9 @@ impl Catalogue {
 
     /// Migrates an earlier release's catalogue in one transaction, given the ledger's time.
     pub async fn migrate(&self, now: Tick) -> Result<()> {
-        let is_damaged =
-            self.needs_migration().await? && self.db.read(cross_check::finds_damage).await?;
+        // Release 0.2.1 made this check of every catalogue that it took over.
+        let is_unchecked = self.db.read(|db| db.schema_version()).await? < RELEASE_0_2_1;
+        let is_damaged = is_unchecked && self.db.read(cross_check::finds_damage).await?;
         self.db.write(move |db| migrate(db, now, is_damaged)).await
     }
 }
@@ -55,9 +58,10 @@ fn migrate(db: Db, now: Tick, is_damaged: bool) -> Result<()> {
             check_restores(db, now)?;
             // Such a build could have left it torn, or ignorant of a file's second copy, with no trace.
             must_rebuild |= db.predates_b1aef5fb()?;
-            db.change_schema(&[FROM_0_1, FROM_0_2].concat(), VERSION)?;
+            db.change_schema(&[FROM_0_1, FROM_0_2, FROM_0_2_1].concat(), VERSION)?;
         }
-        RELEASE_0_2 => db.change_schema(FROM_0_2, VERSION)?,
+        RELEASE_0_2 => db.change_schema(&[FROM_0_2, FROM_0_2_1].concat(), VERSION)?,
+        RELEASE_0_2_1 => db.change_schema(FROM_0_2_1, VERSION)?,
         _ => return Ok(()),
     }
     if must_rebuild {

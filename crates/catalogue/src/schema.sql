@@ -1,4 +1,4 @@
--- A change here needs the same in from_0_2.sql. Statements name no columns when they insert, so a new
+-- A change here needs the same in from_0_2_1.sql. Statements name no columns when they insert, so a new
 -- column goes last.
 
 -- What there is only one of.
@@ -349,12 +349,14 @@ CREATE TABLE intents (
     key BLOB NOT NULL,
     fingerprint BLOB NOT NULL,
     charge INTEGER NOT NULL,
-    -- None of its pieces is in a sector before this.
+    -- None of its new pieces is in a sector before this.
     floor INTEGER NOT NULL,
     -- The multipart upload that it completes or aborts, or 0.
     upload INTEGER NOT NULL DEFAULT 0,
     -- The version whose tags it replaces, or 0.
-    retags INTEGER NOT NULL DEFAULT 0
+    retags INTEGER NOT NULL DEFAULT 0,
+    -- The version whose pieces it shares, or 0.
+    source INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 CREATE INDEX intents_by_key ON intents (tenant, bucket, key, version);
 CREATE INDEX intents_by_upload ON intents (upload);
@@ -365,13 +367,15 @@ CREATE TABLE bookmark (
 ) STRICT;
 
 -- Runs of segments that the bookmark has passed, but whose entries are not all recorded yet.
--- `horizon` is 0 until the gateways go into service without them.
 CREATE TABLE gaps (
     sector INTEGER NOT NULL,
     first_segment INTEGER NOT NULL,
     end_segment INTEGER NOT NULL,
     floor INTEGER NOT NULL,
-    horizon INTEGER NOT NULL,
+    -- Above 0 once an attempt to read them has failed.
+    failed INTEGER NOT NULL,
+    -- See gaps.rs.
+    own_root BLOB,
     PRIMARY KEY (sector, first_segment)
 ) STRICT, WITHOUT ROWID;
-CREATE INDEX gaps_by_horizon ON gaps (horizon);
+CREATE INDEX gaps_that_failed ON gaps (sector) WHERE failed > 0;

@@ -68,7 +68,7 @@ fn at_time(ms: i64) -> Serial {
     Serial(ms.saturating_mul(1000).min(FIRST_OF_THE_LEDGER))
 }
 
-pub(crate) fn at_tick(Tick(tick): Tick) -> Serial {
+fn at_tick(Tick(tick): Tick) -> Serial {
     let ticks = tick / TICKS_PER_RESTORE * COUNTED_TICKS_PER_RESTORE + tick % TICKS_PER_RESTORE;
     Serial(FIRST_OF_THE_LEDGER.saturating_add(ticks.cast_signed().saturating_mul(SERIALS_PER_TICK)))
 }

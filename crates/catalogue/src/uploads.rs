@@ -11,7 +11,7 @@ use protocol::{Claim, SectorId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
-use super::{Basis, Catalogue, Result, buckets, gaps, serials, versions};
+use super::{Basis, Catalogue, Result, buckets, serials, versions};
 
 /// An upload's `size_bytes` counts only the parts that are still in the spool.
 const GROW: &str =
@@ -153,9 +153,6 @@ impl Catalogue {
                        AND version NOT IN (SELECT version FROM unbilled)
                        AND NOT EXISTS (SELECT 1 FROM uploads WHERE id = upload) LIMIT ?1";
             let done = all(db, sql, (FORGOTTEN_AT_ONCE,), |row| row.get::<i64>(0))?;
-            if gaps::any(db)? {
-                return Ok(false);
-            }
             for &version in &done {
                 run(db, "DELETE FROM saved_parts WHERE version = ?1", (version,))?;
                 run(db, "DELETE FROM copies WHERE version = ?1", (version,))?;

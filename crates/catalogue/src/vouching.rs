@@ -7,7 +7,7 @@
 use protocol::LeaseId;
 
 use super::sql::{Db, all, run};
-use super::{Catalogue, Result, RunId, Witness};
+use super::{Catalogue, Result, RunId, Witness, gaps};
 
 impl Catalogue {
     /// Vouches for this gateway's earlier runs, unless the catalogue lacks something that they wrote.
@@ -35,8 +35,10 @@ impl Catalogue {
             let unvouched = all(db, sql, (), |row| Ok((RunId(row.get(0)?), row.get::<bool>(1)?)))?;
             let are_new =
                 unvouched.iter().all(|(id, is_level)| newcomers.contains(id) && !is_level);
+            // An earlier release may have served from it without some sectors.
+            let has_gaps = gaps::any(db)?;
             // This comes second, since a recovery takes all retired runs off the roll at once.
-            Ok(witness.last_run_in(db)?.filter(|_| are_new).map(|(_, lease)| lease))
+            Ok(witness.last_run_in(db)?.filter(|_| are_new && !has_gaps).map(|(_, lease)| lease))
         };
         self.db.read(read).await
     }

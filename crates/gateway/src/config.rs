@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use protocol::SectorId;
 use s3::tls::TlsFiles;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 /// A gateway's configuration file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,20 +64,16 @@ pub struct Config {
     // measured. See journal/renewal.md.
     #[serde(default)]
     pub least_billed_bytes: u64,
-    /// Sectors that are lost for good, wholly or in part. The gateway takes the names that it can
-    /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
-    // Empty by default, since files that such a sector had overwritten or deleted show again, with
-    // no warning. Naming one ends the 503s that it causes, so do that only when its nodes will not
-    // return. The gain was not measured. See journal/bug-stale-while-incomplete.md.
+    /// Sectors that are lost for good, wholly or in part. A rebuild gives up each segment of them that
+    /// it cannot read, once the ledger shows that every holder has lost it or has left.
+    // Empty by default, since giving a sector up puts every older file in doubt. Naming one lets a
+    // gateway open that the sector keeps closed, so do that only when its nodes will not return.
+    // See journal/complete-or-closed.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
-    /// If a rebuild cannot read some sectors, serve names that may be out of date once the gateway
-    /// has run for this long. By default it never does, and refuses what it cannot be sure of.
-    // It gains listings and reads by name while a sector is unread. Off by default, since they may
-    // be stale, and stock clients hide the header that says so. Set it only if every tenant would
-    // rather have an old version than a 503. The gain was not measured. See
-    // journal/bug-stale-while-incomplete.md.
-    pub serve_incomplete_after_s: Option<u32>,
+    /// A file that has this setting of earlier releases is refused.
+    #[serde(default, skip_serializing, deserialize_with = "refuse_incomplete_service")]
+    pub serve_incomplete_after_s: (),
     /// How long a gateway that is told to stop waits for its writes in flight. The default is 180.
     pub stop_timeout_s: Option<u32>,
     /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly
@@ -93,4 +89,11 @@ pub struct Config {
     // machines. Neither its gain nor its cost was measured, and no journal entry discusses the
     // default. journal/operators.md records a run with it.
     pub tls: Option<TlsFiles>,
+}
+
+fn refuse_incomplete_service<'de, D: Deserializer<'de>>(_: D) -> Result<(), D::Error> {
+    Err(de::Error::custom(
+        "this setting is gone, since a gateway now stays closed until it has read every sector. \
+         Remove the line. To serve reads from a catalogue that is not whole, set `read_only = true`",
+    ))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::Archive;
-use catalogue::{Catalogue, RunId, Witness};
+use catalogue::{RunId, Witness};
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use objects::{Store, insist};
@@ -148,14 +148,11 @@ async fn serve(
     jobs.spawn("witness", witness.clone().follow(network.clone()));
 
     let join = || async {
-        let catalogue = Catalogue::open(config.site()).await?;
+        let (catalogue, is_partial) = config.open_catalogue().await?;
         let run = if config.read_only {
             match catalogue.owner().await? {
                 Some(found) if found != owner => Err(Error::NotOurs),
-                Some(_) if catalogue.knows_what_it_lacks().await? => {
-                    catalogue.count_every_gap().await?;
-                    Ok(RunId::READ_ONLY)
-                }
+                Some(_) if catalogue.knows_what_it_lacks().await? => Ok(RunId::READ_ONLY),
                 _ => Err(Error::NothingToServe),
             }
         } else {
@@ -171,7 +168,7 @@ async fn serve(
                 Err(error) => Err(Error::Shared(error)),
             }
         };
-        Ok::<_, CatalogueError>(run.map(|run| (catalogue, run)))
+        Ok::<_, CatalogueError>(run.map(|run| ((catalogue, run), is_partial)))
     };
     let join = || async {
         match join().await {
@@ -182,16 +179,21 @@ async fn serve(
     // A catalogue that is shared may only be out of reach, or held up by another gateway.
     let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };
     let Some(joined) = stop.run_until_cancelled(joining).await else { return Ok(TOLD_TO_STOP) };
-    let joined = joined??;
+    let (joined, is_partial) = joined??;
     if !config.claims_shared_dir(owner).map_err(Error::Shared)? {
         return Err(Error::FolderNotOurs);
     }
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
-    let store =
-        Store::open(&config.store_options(), (network, archive), joined, access.0, &mut registry)
-            .map_err(Error::Spool)?;
+    let store = Store::open(
+        &config.store_options(is_partial),
+        (network, archive),
+        joined,
+        access.0,
+        &mut registry,
+    )
+    .map_err(Error::Spool)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
@@ -199,6 +201,7 @@ async fn serve(
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
     }
+    server.wait_for(store.clone());
     expire_access_log(access_log, &store, &mut jobs);
     if !config.is_alone() {
         store.share_marks(&witness);

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use catalogue::{Link, Newcomer, Site, Witness};
+use catalogue::{Catalogue, CatalogueError, Link, Newcomer, Site, Witness};
 use daemon::{FileError, Mounts};
 use tempfile::NamedTempFile;
 
@@ -23,7 +23,7 @@ impl Config {
         self.access_log_dir.clone().unwrap_or_else(|| self.shared_dir().join("access-log"))
     }
 
-    pub(crate) fn store_options(&self) -> objects::Options {
+    pub(crate) fn store_options(&self, is_partial: bool) -> objects::Options {
         objects::Options {
             data_dir: self.data_dir.clone(),
             shared_dir: self.shared_dir().into(),
@@ -31,16 +31,30 @@ impl Config {
             read_cache_bytes: self.read_cache_bytes,
             least_billed_bytes: self.least_billed_bytes,
             lost_sectors: self.lost_sectors.clone(),
-            serve_incomplete_after_s: self.serve_incomplete_after_s,
+            is_partial,
             read_only: self.read_only,
         }
     }
 
     pub(crate) fn site(&self) -> Site {
-        let takes_any = self.read_only && self.serve_incomplete_after_s == Some(0);
-        let sqlite = if takes_any { Site::UncheckedSqlite } else { Site::Sqlite };
-        let file = || sqlite(self.shared_dir().join("catalogue.sqlite"));
+        let file = || Site::Sqlite(self.shared_dir().join("catalogue.sqlite"));
         self.postgres_link().map_or_else(file, Site::Postgres)
+    }
+
+    /// Also says whether the catalogue may lack any name. In read-only mode a copy that is torn or half
+    /// rebuilt may be all that is left, so it is used, but never for an answer that needs it whole.
+    pub(crate) async fn open_catalogue(&self) -> Result<(Catalogue, bool), CatalogueError> {
+        match (Catalogue::open(self.site()).await, self.site()) {
+            (Err(error @ CatalogueError::Unusable(_)), Site::Sqlite(path)) if self.read_only => {
+                tracing::error!(%error, "serving what can still be found in the catalogue");
+                Ok((Catalogue::open(Site::UncheckedSqlite(path)).await?, true))
+            }
+            (opened, _) => {
+                let catalogue = opened?;
+                let is_partial = self.read_only && catalogue.has_gaps().await?;
+                Ok((catalogue, is_partial))
+            }
+        }
     }
 
     pub(crate) fn postgres_link(&self) -> Option<Link> {

@@ -29,7 +29,6 @@ use super::transfer::{TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use super::{CHECKS_AT_ONCE, Place};
-use crate::options::check_complete;
 use crate::output::{Output, count, note};
 
 /// A large file is at least this many times the size of its receipt.
@@ -162,8 +161,7 @@ impl Collect {
         let outcome = progress.follow(outcomes.chain(stream::iter(failures).map(Err))).await;
         collector.drawer.sync()?;
         lock(&totals).tell(&collector.drawer);
-        outcome?;
-        check_complete(&collector.s3).context("there may be more receipts than were collected")
+        outcome
     }
 
     /// The failures of the files that the lab knows of, and the gateway does not list.

@@ -27,7 +27,6 @@ use super::retry::despite_one_bad_gateway;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
-use crate::options::check_complete;
 use crate::output::{Output, count, note};
 use crate::values;
 
@@ -186,9 +185,6 @@ impl Get {
             "the gateway no longer lists {} that you saved, as named above",
             count(missing.len() as u64, "file")
         );
-        if from.is_folder() || !is_file {
-            check_complete(&s3).context("the folder may have more files than were fetched")?;
-        }
         Ok(())
     }
 

@@ -79,7 +79,7 @@ pub(super) struct Local {
     pub(super) size_bytes: u64,
     /// Whether its name has a file.
     is_listed: bool,
-    /// An incomplete or read-only catalogue may lack a newer version, so then no file is skipped.
+    /// A read-only catalogue may lack a newer version, so then no file is skipped.
     may_skip: bool,
 }
 

@@ -163,19 +163,6 @@ pub fn warn_if_out_of_date(s3: &S3) {
     if s3.saw_read_only() {
         note("warning: the gateway is in read-only mode, so its answers may be out of date");
     }
-    if let Err(incomplete) = check_complete(s3) {
-        note(format_args!("warning: {incomplete}"));
-    }
-}
-
-/// Fails if the gateway has said that its catalogue is incomplete.
-pub fn check_complete(s3: &S3) -> Result<()> {
-    anyhow::ensure!(
-        !s3.saw_incomplete(),
-        "the gateway could not read some sectors when it rebuilt its catalogue, so files may be \
-         missing or out of date: ask its operator"
-    );
-    Ok(())
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {

@@ -167,7 +167,6 @@ impl Put {
         outcome?;
         if self.wait_sealed {
             putting.check_sealed_again(&files).await?;
-            // Nothing shows whether the unread sectors are still those that were unread at the start.
             let Putting { s3, drawer, .. } = &putting;
             ensure!(!s3.may_be_stale(), STALE);
             self.selection.check_none_added(&files, &drawer.folder)?;

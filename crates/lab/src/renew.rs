@@ -25,7 +25,7 @@ use super::restore::Latest;
 use super::retry::despite_refusals;
 use super::transfer::accept;
 use super::upkeep::Upkeep;
-use crate::options::{Endpoint, Signer, check_complete};
+use crate::options::{Endpoint, Signer};
 use crate::output::{Output, count, note, one_line};
 use crate::rejection::explain;
 
@@ -101,8 +101,6 @@ impl Renew {
     async fn at_the_gateway(&self, place: &Place, out: Output) -> Result<()> {
         let network = self.signer.file.visit()?;
         let listing = self.list(place, network.clone()).await?;
-        // Saving an outdated version again would make it the newest for good.
-        check_complete(&listing.s3)?;
         let upkeep = Upkeep::new(network).await?;
         let sizes = listing.files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let progress = Progress::new(sizes);
@@ -194,7 +192,6 @@ impl Renew {
                 let each: Vec<_> = each.buffer_unordered(REQUESTS_AT_ONCE).collect().await;
                 let (files, mut failures): (_, Vec<_>) = each.into_iter().partition_result();
                 failures.extend(listing.drawer.sync().err());
-                failures.extend(check_complete(&listing.s3).err());
                 Ok(Footprints { files, failures, missing: listing.missing })
             }
         }

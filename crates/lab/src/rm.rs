@@ -16,7 +16,7 @@ use super::hidden::{hidden_by_attempt, note_hidden};
 use super::kept::Own;
 use super::progress::Progress;
 use super::retry::despite_proxy_errors;
-use crate::options::{Endpoint, Trust, check_complete};
+use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note};
 
 /// Each waits for a receipt, and those that wait together share a batch.
@@ -110,9 +110,6 @@ impl Remove {
             );
         }
         note("deleting destroys nothing: old versions and receipts can still be read");
-        if self.recursive {
-            check_complete(&s3).context("the folder may have more files than were deleted")?;
-        }
         Ok(())
     }
 }

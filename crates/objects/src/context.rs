@@ -24,8 +24,9 @@ pub struct Options {
     pub read_cache_bytes: Option<usize>,
     pub least_billed_bytes: u64,
     pub lost_sectors: Vec<SectorId>,
-    pub serve_incomplete_after_s: Option<u32>,
     pub read_only: bool,
+    /// For read-only mode: whether the catalogue may lack any name, because it has gaps or is torn.
+    pub is_partial: bool,
 }
 
 /// What the parts work on. Each keeps a clone of those that it needs.
@@ -38,10 +39,4 @@ pub(crate) struct Handles {
     pub(crate) schedule: Schedule,
     pub(crate) run: RunId,
     pub(crate) statements: StatementFile,
-}
-
-impl Options {
-    pub(crate) fn stale_after(&self) -> Option<Duration> {
-        self.serve_incomplete_after_s.map(|it| Duration::from_secs(it.into()))
-    }
 }

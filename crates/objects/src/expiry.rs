@@ -100,7 +100,7 @@ impl Expiry {
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
     /// Says false if that cannot be told yet, because a sector that is unread may hold one.
     pub(crate) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
-        let incomplete = self.catalogue.incomplete();
+        let has_gaps = self.catalogue.has_gaps().await?;
         match self.turn_to_better_copy(version).boxed().await? {
             Search::NoneIsBetter => {}
             search => return Ok(search == Search::Moved),
@@ -111,7 +111,7 @@ impl Expiry {
         {
             return Ok(true);
         }
-        if incomplete.is_some_and(|it| it.may_supersede(version))
+        if has_gaps
             && self.catalogue.claim(version).await?.is_some_and(|it| it.entry.content.is_some())
         {
             return Ok(false);

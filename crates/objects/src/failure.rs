@@ -91,10 +91,10 @@ pub enum Failure {
     #[error("the nodes that hold a part are away or have lost it; try later, or send it again")]
     PartUnavailable,
     #[error(
-        "the gateway cannot be sure of this, because it rebuilt its catalogue and some sectors \
-         cannot be read yet; try again later, or ask its operator"
+        "the gateway is in read-only mode, and its catalogue is not whole, so it gives no listing and \
+         cannot say that a name is absent; read files by name or by receipt, or ask its operator"
     )]
-    Incomplete,
+    Partial,
     #[error(
         "the gateway cannot be sure that {key:?} was not deleted or overwritten, because it rebuilt \
          its catalogue after the file's paid time was over, or without a lost sector. Read or copy \
@@ -216,6 +216,8 @@ pub enum CatchUpError {
          Gateways with one key must share one catalogue"
     )]
     Leased,
+    #[error("a sector that the catalogue knows nothing of cannot be read")]
+    NotIntact,
     #[error("the other gateways on this catalogue see another `shared_dir` or `tenants_file`")]
     Apart,
     #[error(
@@ -240,6 +242,8 @@ pub enum CatchUpError {
 pub enum Interrupted {
     #[error(transparent)]
     Network(RecoverError),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
     #[error(transparent)]
     Catalogue(#[from] CatalogueError),
 }

@@ -16,7 +16,6 @@
 mod accounts;
 mod context;
 mod copies;
-mod deleted_buckets;
 mod expiry;
 mod failure;
 mod leadership;
@@ -96,7 +95,7 @@ impl Store {
         };
         let leadership = Arc::new(Leadership::build(&handles));
         let expiry = Arc::new(Expiry::build(&handles, &leadership));
-        let recovery = Arc::new(Recovery::build(&handles, &leadership, options));
+        let recovery = Arc::new(Recovery::build(&handles, &leadership, options, registry));
         let reads = Arc::new(Reads::build(&handles, &leadership, &expiry, options, registry));
         let accounts = Arc::new(Accounts::build(&handles, &leadership, &reads, options));
         let writes =

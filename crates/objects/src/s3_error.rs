@@ -39,7 +39,7 @@ impl From<Failure> for S3Error {
                 error.set_status_code(StatusCode::GATEWAY_TIMEOUT);
                 return error;
             }
-            Failure::Incomplete
+            Failure::Partial
             | Failure::MayBeHidden { .. }
             | Failure::BucketInDoubt(_)
             | Failure::SettingsInDoubt

@@ -17,7 +17,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
 const DEPOSED: &str = "a gateway with another catalogue has taken this key's lease";
-const GAP_RETRY_INTERVAL_SLOTS: u32 = 15;
+const DEFAULT_LOCKS_INTERVAL_SLOTS: u32 = 15;
 
 /// Repeats one method of a part. If a leadership is given, each run waits until it has the lead.
 macro_rules! repeat {
@@ -51,6 +51,11 @@ impl Store {
         !self.handles.catalogue.is_doubting()
     }
 
+    /// Why this run does not answer yet, if there is more to say than that it has just started.
+    pub fn why_closed(&self) -> Option<String> {
+        self.recovery.why_closed()
+    }
+
     /// Brings this run's [`catalogue::Newcomer::folders`] up to date.
     pub async fn report_folders(&self, folders: String) -> Result<(), CatalogueError> {
         let ours = self.handles.run;
@@ -73,6 +78,10 @@ impl Store {
         repeat!(jobs, "quorum", Duration::ZERO, self.leadership => try_to_reach_quorum);
         repeat!(jobs, "unheeded", self.handles.profile.slot(), self.leadership => publish_unheeded);
         note_duplicates(self);
+        // These two keep files, so they also run while the gateway is closed.
+        let (window, rescue) = (self.handles.profile.window(), Rescue::new(self.retention.clone()));
+        repeat!(jobs, "unread_files", window, self.retention => keep_unread_files, self.leadership);
+        repeat!(jobs, "rescue", window, Arc::new(rescue) => run_once);
         let own_witness = witness.as_ref().and_then(|it| it.try_clone().ok());
         let until_put_back = async {
             let why = self.leadership.until_put_back().await;
@@ -133,6 +142,7 @@ async fn catch_up(
     let lease = tokio::select! {
         biased;
         lease = recover(store, &known, witness.as_ref(), is_intact) => lease?,
+        never = store.recovery.watch_gaps() => never,
         Some(()) = OptionFuture::from(halt) => {
             tracing::info!("the ledger is halted, but the catalogue is as it was left, so reads are served");
             open();
@@ -173,10 +183,13 @@ async fn recover(
     is_intact: bool,
 ) -> Result<LeaseId, &'static str> {
     loop {
-        match store.recovery.try_to_recover(known, witness, is_intact).await {
+        let save_usage = async || store.retention.refresh_usage().await;
+        match store.recovery.try_to_recover(known, witness, is_intact, save_usage).await {
             Ok(Some(lease)) => return Ok(lease),
             Ok(None) => {}
             Err(CatchUpError::Leased) if is_intact => return Err(DEPOSED),
+            // Reads are being served. The next run finds the gap, and stays closed.
+            Err(CatchUpError::NotIntact) => return Err("its catalogue lacks a sector after all"),
             Err(CatchUpError::Forked) if is_intact => {
                 insist(|| async { witness.map_or(Ok(()), Witness::dismiss) }).await;
                 return Err("its catalogue is from a fork");
@@ -197,6 +210,10 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, CatchUpErro
     let Some(held) = store.handles.catalogue.witnessed_lease(witness).await? else {
         return Ok(false);
     };
+    // An earlier release may have served from it without some sectors.
+    if store.handles.catalogue.has_gaps().await? {
+        return Ok(false);
+    }
     let (current, is_forked) =
         tokio::try_join!(store.leadership.current_lease(), store.leadership.is_known_as_a_fork())?;
     if is_forked {
@@ -225,10 +242,8 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "leeway", slot, store.leadership => review_leeway);
     repeat!(jobs, "verifiers", slot, store.leadership => review_verifiers);
     repeat!(jobs, "take_over", Duration::ZERO, store.recovery => take_over);
-    repeat!(jobs, "gaps", slot * GAP_RETRY_INTERVAL_SLOTS, store.recovery => retry_gaps);
     // One that did not wait for the lead would do nothing, and then sleep for a whole window.
     let window = store.handles.profile.window();
-    repeat!(jobs, "serials", window, store.leadership => advance_serials, store.leadership);
     repeat!(jobs, "usage", window, store.accounts => save_usage, store.leadership);
     repeat!(jobs, "usage_copy", window, store.retention => refresh_usage, store.leadership);
     repeat!(jobs, "terms", window, store.retention => sweep_terms, store.leadership);
@@ -238,16 +253,13 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "locked_files", window, store.retention => keep_locked_files, store.leadership);
     repeat!(jobs, "doubted_files", window, store.retention => keep_doubted_files, store.leadership);
     repeat!(jobs, "overdue_entries", window, store.retention => keep_overdue_entries, store.leadership);
-    repeat!(jobs, "unread_files", window, store.retention => keep_unread_files, store.leadership);
     repeat!(jobs, "review", window, store.retention => review_files, store.leadership);
     repeat!(jobs, "new_credit", slot, store.retention => spend_new_credit);
-    let rescue = Arc::new(Rescue::new(store.retention.clone()));
-    repeat!(jobs, "rescue", window, rescue => run_once);
     repeat!(jobs, "buckets", window, store.retention => refresh_buckets, store.leadership);
     repeat!(jobs, "burials", window, store.retention => refresh_tombstones, store.leadership);
     repeat!(jobs, "tags", window, store.retention => refresh_tags, store.leadership);
     repeat!(jobs, "settings", window, store.retention => refresh_settings, store.leadership);
-    let pause = slot * GAP_RETRY_INTERVAL_SLOTS;
+    let pause = slot * DEFAULT_LOCKS_INTERVAL_SLOTS;
     repeat!(jobs, "default_locks", pause, store.retention => apply_default_locks, store.leadership);
     repeat!(jobs, "forecasts", window, store.accounts => refresh_forecasts);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.writes => sweep_uploads);

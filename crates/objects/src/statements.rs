@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use catalogue::{Catalogue, SavedStatement, Statement};
-use client::Reader;
+use client::{ReadError, Reader};
 use futures::TryStreamExt;
-use protocol::PublicKey;
+use protocol::{Claim, PublicKey};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::failure::Failure;
@@ -64,7 +64,10 @@ pub(crate) async fn read_copy(
     copy: &SavedStatement,
 ) -> Result<Option<Statement>, Failure> {
     let Some(claim) = catalogue.claim(copy.version).await? else { return Ok(None) };
-    let json = reader.read(&claim, 0..claim.entry.size_bytes());
-    let json = json.map_ok(Vec::from).try_concat().await?;
+    let json = read_json(reader, &claim).await?;
     serde_json::from_slice(&json).map(Some).map_err(|error| Failure::Gateway(error.to_string()))
+}
+
+pub(crate) async fn read_json(reader: &Reader, copy: &Claim) -> Result<Vec<u8>, ReadError> {
+    reader.read(copy, 0..copy.entry.size_bytes()).map_ok(Vec::from).try_concat().await
 }

@@ -79,7 +79,3 @@ pub const SPARE_ENCRYPTED_HEADER: &str = "x-lanternvault-spare-encrypted";
 
 /// The header in which `DeleteObject` takes a [`DeletionId`].
 pub const DELETION_ID_HEADER: &str = "x-lanternvault-deletion-id";
-
-/// The header with which a gateway says how many sectors it could not read when it rebuilt its
-/// catalogue. An answer that has it may leave out a file, or show one that was since replaced.
-pub const UNREAD_SECTORS_HEADER: &str = "x-lanternvault-unread-sectors";

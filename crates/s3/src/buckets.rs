@@ -23,8 +23,6 @@ impl Api {
         authority: &Authority,
     ) -> S3Result {
         self.store.accounts.check_authority(authority)?;
-        // An unread sector may hold the bucket's tombstone, which a new entry must outrank.
-        let is_complete = self.store.reads.incomplete().is_none();
         let buckets = self.store.reads.buckets(bucket.tenant.clone()).await?;
         let exists = buckets.iter().any(|(name, _)| *name == bucket.name);
         if !exists && buckets.len() >= MAX_BUCKETS_PER_TENANT {
@@ -42,7 +40,7 @@ impl Api {
             };
             return Ok(self.store.writes.make_bucket_with(&bucket, authority, settings).await?);
         }
-        if is_complete && self.store.reads.is_sure_of_bucket(&bucket).await? {
+        if self.store.reads.is_sure_of_bucket(&bucket).await? {
             return Ok(());
         }
         let write = Write::bare(bucket.key(""), Kind::Bucket);
@@ -51,9 +49,6 @@ impl Api {
 
     /// Earlier versions stay, and can be listed again if the bucket is made again.
     pub(crate) async fn remove_bucket(&self, bucket: Bucket, authority: &Authority) -> S3Result {
-        if self.store.reads.incomplete().is_some() {
-            return Err(Failure::Incomplete.into());
-        }
         // The write is judged again at its turn. A listing also forgets the files that have ended.
         let any = Query { limit: 1, ..Query::all(bucket.clone()) };
         if !self.store.reads.list_objects(any).await?.items.is_empty() {
@@ -72,7 +67,7 @@ impl Api {
         Caller { tenant, scope, .. }: &Caller,
         input: ListBucketsInput,
     ) -> S3Result<ListBucketsOutput> {
-        self.store.reads.check_complete()?;
+        self.store.reads.check_whole()?;
         self.store.reads.check_buckets(tenant, None, |name| scope.reaches(name)).await?;
         let mut found = self.store.reads.buckets(tenant.clone()).await?;
         let is_in_region = input.bucket_region.is_none_or(|region| region == fixed::REGION);

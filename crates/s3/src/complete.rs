@@ -69,9 +69,6 @@ impl Api {
             let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
             self.completed(request, &name, upload, &etag(&md5s.unwrap_or_default())).await.map(Some)
         };
-        if self.store.writes.may_be_completed_unseen(upload) {
-            return repeat().await.map_err(|_| Failure::Incomplete.into());
-        }
         // An upload and its parts end together, so if it is there now, so were they.
         let mut parts = self.store.reads.parts(upload).await?;
         let plan = self.store.reads.upload(&name, upload).await?;

@@ -254,7 +254,7 @@ impl Api {
             return Err(s3_error!(NotImplemented, "name the source as bucket/key"));
         };
         let name = self.name(request, bucket, key).await?;
-        let found = self.find_current(&name, version_id.as_deref()).await?;
+        let found = self.find(&name, version_id.as_deref()).await?;
         let found = found.open(encryption::source_key_of(request)?)?;
         if self.is_known(&name, version_id.as_deref(), &found, &conditions).await? {
             return Err(s3_error!(PreconditionFailed, "the source has not changed"));

@@ -74,7 +74,6 @@ impl Api {
             ));
         }
         if target.size.is_some() || target.modified.is_some() {
-            self.store.reads.check_current(&name).await?;
             // This look comes first, so that a write which lands meanwhile shows in the next.
             if self.store.reads.is_being_written(&name).await? {
                 return Err(Failure::Contended.into());

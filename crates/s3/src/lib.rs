@@ -117,30 +117,17 @@ impl Api {
         }
     }
 
-    /// The bucket of a request that names no key. An unread sector could change anything that is said
-    /// of a whole bucket, even that it exists.
-    async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
-        let is_complete = self.store.reads.check_complete();
-        let bucket = self.known_bucket(request, name).await?;
-        if request.method.is_safe() {
-            is_complete?;
-        }
-        Ok(bucket)
-    }
-
     /// The caller's bucket of this name, which must exist and be within the caller's scope.
-    async fn known_bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
+    async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
         let caller = Caller::of(&request.extensions)?;
         // The request's document, if it has one, has been read since it was let in.
         self.store.accounts.check_authority(&caller.authority)?;
         let bucket = caller.bucket(name)?;
-        let incomplete = self.store.reads.incomplete();
-        let exists = self.store.reads.has_bucket(&bucket).await?;
-        let unknown = || match incomplete {
-            Some(_) => Failure::Incomplete.into(),
-            None => Failure::NoSuchBucket.into(),
-        };
-        exists.then_some(bucket).ok_or_else(unknown)
+        if !self.store.reads.has_bucket(&bucket).await? {
+            self.store.reads.check_whole()?;
+            return Err(Failure::NoSuchBucket.into());
+        }
+        Ok(bucket)
     }
 
     async fn name<T: Sync>(
@@ -150,7 +137,7 @@ impl Api {
         key: &str,
     ) -> S3Result<Name> {
         Caller::of(&request.extensions)?.check_covers(bucket, key)?;
-        Ok(self.known_bucket(request, bucket).await?.key(key))
+        Ok(self.bucket(request, bucket).await?.key(key))
     }
 }
 

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use client::s3::escaped;
 use metadata::names::{Bucket, Serial};
-use objects::{Failure, Listed, PAGE_ITEMS, Page, Query};
+use objects::{Listed, PAGE_ITEMS, Query};
 use s3s::dto::{
     CommonPrefix, EncodingType, Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput,
     ListObjectVersionsInput, ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput,
@@ -13,8 +13,7 @@ use s3s::{S3Result, s3_error};
 
 use super::Api;
 use super::headers::{etag, exact_timestamp, timestamp};
-use super::quirks::heeds_unread_sectors;
-use super::request::{Sent, parse_version};
+use super::request::parse_version;
 use super::visit::Caller;
 use super::xml::is_illegal;
 
@@ -30,12 +29,11 @@ impl Api {
         &self,
         bucket: Bucket,
         input: ListObjectsInput,
-        sent: &Sent,
     ) -> S3Result<ListObjectsOutput> {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
         let query = listing.page(input.marker.clone(), None, input.max_keys)?;
         let max_keys = Some(query.limit as i32);
-        let page = self.page_of_objects(query, sent).await?;
+        let page = self.store.reads.list_objects(query).await?;
         Ok(ListObjectsOutput {
             name: Some(input.bucket),
             prefix: listing.spell_sparingly(&listing.query.prefix),
@@ -55,14 +53,13 @@ impl Api {
         &self,
         bucket: Bucket,
         input: ListObjectsV2Input,
-        sent: &Sent,
     ) -> S3Result<ListObjectsV2Output> {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
         let token = input.continuation_token.as_deref().filter(|token| !token.is_empty());
         let after = token.map(parse_token).transpose()?.or(input.start_after.clone());
         let query = listing.page(after, None, input.max_keys)?;
         let (max_keys, owned) = (Some(query.limit as i32), input.fetch_owner == Some(true));
-        let page = self.page_of_objects(query, sent).await?;
+        let page = self.store.reads.list_objects(query).await?;
         Ok(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: listing.spell(&listing.query.prefix),
@@ -80,19 +77,6 @@ impl Api {
             start_after: input.start_after.and_then(|key| listing.spell(&key)),
             request_charged: None,
         })
-    }
-
-    async fn page_of_objects(&self, query: Query, sent: &Sent) -> S3Result<Page> {
-        Ok(match heeds_unread_sectors(sent) {
-            true => self.store.reads.list_known_objects(query).await?,
-            false => self.store.reads.list_objects(query).await?,
-        })
-    }
-
-    /// For the lists of versions and of buckets, by which `rclone sync` deletes local files too.
-    pub(crate) fn check_whole_or_heeded(&self, sent: &Sent) -> Result<(), Failure> {
-        let is_safe = heeds_unread_sectors(sent) || self.store.reads.incomplete().is_none();
-        is_safe.then_some(()).ok_or(Failure::Incomplete)
     }
 
     pub(crate) async fn versions(

@@ -32,7 +32,7 @@ const MAX_YEARS: i32 = 100;
 impl Api {
     /// Fails unless a new file can have this lock. It gets its bucket's default when it is written.
     pub(crate) async fn check_lock(&self, bucket: &Bucket, lock: Lock) -> S3Result {
-        let settings = self.store.reads.bucket_lock(bucket, lock.retention.is_none()).await?;
+        let settings = self.store.reads.bucket_lock(bucket).await?;
         if settings.is_none() && lock != Lock::default() {
             self.check_lockable(bucket).await?;
             // It has just been turned on, perhaps with a default.
@@ -44,23 +44,21 @@ impl Api {
     /// A version's lock, for the calls that need a bucket with Object Lock.
     pub(crate) async fn lock_to_show(&self, name: &Name, version: Option<&str>) -> S3Result<Lock> {
         let found = self.find(name, version).await?;
-        let lock = self.lock_of(&found).await?;
+        let lock = self.store.reads.lock(found.version).await?;
         if lock == Lock::default() {
             self.check_lockable(&name.bucket).await?;
         }
         Ok(lock)
     }
 
-    /// The headers with which a read shows a version's lock. Strangers are not told.
+    /// The headers with which a read shows a version's lock. Strangers are not told. It fails if the
+    /// lock is in doubt, since a read without them says that there is none.
     pub(crate) async fn lock_headers(&self, caller: &Caller, found: &Found) -> S3Result<HeaderMap> {
         let mut shown = HeaderMap::new();
         if caller.is_anonymous() {
             return Ok(shown);
         }
-        let Lock { retention, legal_hold, .. } = match self.lock_of(found).await {
-            Err(Failure::Incomplete | Failure::LockInDoubt { .. }) => return Ok(shown),
-            lock => lock?,
-        };
+        let Lock { retention, legal_hold, .. } = self.store.reads.lock(found.version).await?;
         let mode = retention.map(|it| it.mode.name().to_owned());
         let until = retention.map(|it| text_of(&timestamp(it.until)));
         let values = [mode, until, legal_hold.then(|| "ON".to_owned())];
@@ -70,14 +68,6 @@ impl Api {
             }
         }
         Ok(shown)
-    }
-
-    /// Fails if an entry that is unread, or has ended, may have changed it.
-    async fn lock_of(&self, found: &Found) -> Result<Lock, Failure> {
-        match found.check_tags() {
-            Err(Failure::Incomplete) => Err(Failure::Incomplete),
-            _ => self.store.reads.lock(found.version).await,
-        }
     }
 
     pub(crate) async fn put_retention(
@@ -140,13 +130,13 @@ impl Api {
         body::check_xml(request)?;
         let name = self.name(request, bucket, key).await?;
         self.check_lockable(&name.bucket).await?;
-        let file = self.find_current(&name, version.as_deref()).await?.version;
+        let file = self.find(&name, version.as_deref()).await?.version;
         let authority = &Caller::of(&request.extensions)?.authority;
         self.store.retention.change_lock((&name, file), authority, change).await
     }
 
     async fn check_lockable(&self, bucket: &Bucket) -> S3Result {
-        self.store.reads.has_object_lock(bucket).await?.then_some(()).ok_or_else(not_enabled)
+        self.store.reads.bucket_lock(bucket).await?.map(drop).ok_or_else(not_enabled)
     }
 
     /// A page of the versions that are locked now, hidden or not.

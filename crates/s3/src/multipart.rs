@@ -98,11 +98,7 @@ impl Api {
     ) -> S3Result<ListPartsOutput> {
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
-        let gaps = self.store.reads.forbidding_gaps();
         let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
-        if gaps.is_some_and(|gaps| gaps.may_supersede(upload)) {
-            return Err(Failure::Incomplete.into());
-        }
         let (after, limit) = (input.part_number_marker.unwrap_or(0), list::limit(input.max_parts)?);
         let mut all = self.store.reads.parts(upload).await?;
         open_parts(&request, &plan, &mut all)?;

@@ -10,7 +10,6 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use super::acl::{self, Acl};
 use super::delete::Target;
-use super::request::Sent;
 use super::visit::{Caller, authority};
 use super::{Api, body, cors, encryption, fixed, list, locks, tags};
 
@@ -19,7 +18,6 @@ type Reply<T> = S3Result<S3Response<T>>;
 #[async_trait::async_trait]
 impl S3 for Api {
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
-        self.check_whole_or_heeded(Sent::of(&request.extensions)?)?;
         Ok(S3Response::new(self.buckets(Caller::of(&request.extensions)?, request.input).await?))
     }
 
@@ -69,7 +67,8 @@ impl S3 for Api {
         body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let wanted = &request.input.versioning_configuration;
-        if wanted.status != fixed::versioning() && self.store.reads.has_object_lock(&bucket).await?
+        if wanted.status != fixed::versioning()
+            && self.store.reads.bucket_lock(&bucket).await?.is_some()
         {
             return Err(s3_error!(
                 InvalidBucketState,
@@ -227,7 +226,6 @@ impl S3 for Api {
         request: S3Request<GetObjectAclInput>,
     ) -> Reply<GetObjectAclOutput> {
         let GetObjectAclInput { bucket, key, version_id, .. } = &request.input;
-        self.store.reads.check_complete()?;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
         let mut grants = self.grants(&name.bucket).await?;
@@ -265,8 +263,7 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let sent = Sent::of(&request.extensions)?;
-        let mut page = self.objects(bucket.clone(), request.input, sent).await?;
+        let mut page = self.objects(bucket.clone(), request.input).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
         Ok(S3Response::new(page))
@@ -281,11 +278,10 @@ impl S3 for Api {
         if request.headers.contains_key(AWAIT_WRITES_HEADER) && !caller.is_anonymous() {
             let prefix = bucket.key(request.input.prefix.clone().unwrap_or_default());
             self.store.writes.await_writes_under(&prefix).await?;
-            // Meanwhile the key may have been revoked, or a gap may have opened.
+            // Meanwhile the key may have been revoked.
             self.bucket(&request, &request.input.bucket).await?;
         }
-        let sent = Sent::of(&request.extensions)?;
-        let mut page = self.objects_v2(bucket.clone(), request.input, sent).await?;
+        let mut page = self.objects_v2(bucket.clone(), request.input).await?;
         self.store.reads.check_bucket(&bucket).await?;
         list::hide_owner_from_strangers(caller, &mut page.contents);
         Ok(S3Response::new(page))
@@ -296,7 +292,6 @@ impl S3 for Api {
         request: S3Request<ListObjectVersionsInput>,
     ) -> Reply<ListObjectVersionsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.check_whole_or_heeded(Sent::of(&request.extensions)?)?;
         self.versions(bucket, request.input).await.map(S3Response::new)
     }
 

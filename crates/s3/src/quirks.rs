@@ -11,7 +11,6 @@ use futures::stream;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Version};
 use metadata::Headers;
-use protocol::UNREAD_SECTORS_HEADER;
 use rustix::fs::FileType;
 use s3s::HttpResponse;
 use s3s::dto::StreamingBlob;
@@ -19,7 +18,7 @@ use s3s::dto::StreamingBlob;
 use super::headers::text;
 use super::hosts::UNKNOWN_HOST;
 use super::mend::edit;
-use super::request::{Sent, parameter, parameters};
+use super::request::{parameter, parameters};
 
 const MODE: &str = "x-amz-meta-mode";
 const MTIME: &str = "x-amz-meta-mtime";
@@ -142,13 +141,6 @@ pub(crate) fn is_impatient(headers: &HeaderMap) -> bool {
 /// connection. They do notice an error in a 200.
 pub(crate) fn overlooks_a_break(headers: &HeaderMap) -> bool {
     agent(headers).starts_with("aws-cli/2")
-}
-
-/// Whether the client asks for a listing even if that lacks files. Up to release 0.2.0 our own command
-/// did not ask, but it alone gave no name and signed in the query. s3cmd gives no name either.
-pub(crate) fn heeds_unread_sectors(Sent { uri, headers, .. }: &Sent) -> bool {
-    text(headers, UNREAD_SECTORS_HEADER) == Some(client::s3::ALLOW_UNREAD)
-        || (agent(headers).is_empty() && parameter(uri, "X-Amz-Signature").is_some())
 }
 
 /// rclone reads every mode as octal, so it would make a private file writable by all if it were given

@@ -160,13 +160,13 @@ impl Api {
 
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(crate) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
-        let (wanted, gaps) = (parse_version(version)?, self.store.reads.forbidding_gaps());
+        let wanted = parse_version(version)?;
         self.store.writes.note_read(name);
         let Some(found) = self.store.reads.version(name, wanted).await? else {
             let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
             return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
         };
-        let unsure_tags = self.store.reads.unsure_tags(&found, gaps);
+        let unsure_tags = self.store.reads.check_tags(&found).err();
         let Version { id, metadata, claim, ends, .. } = found;
         let Kind::File(file) = metadata.kind else {
             let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
@@ -226,14 +226,6 @@ impl Api {
         Ok(times.into_iter().map(headers::timestamp).collect())
     }
 
-    /// Like `find`, for a write that depends on the answer.
-    pub(crate) async fn find_current(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
-        if parse_version(version)?.is_none() {
-            self.store.reads.check_current(name).await?;
-        }
-        self.find(name, version).await
-    }
-
     /// Returns once the first bytes are here, so that a read that cannot start is an S3 error.
     /// A later failure ends the stream with an error, which breaks the connection.
     pub(crate) async fn read(
@@ -289,7 +281,9 @@ impl Found {
     fn headers(&self, request: &Sent) -> S3Result<HeaderMap> {
         let mut headers = headers::restore(&self.file.headers);
         quirks::mend_our_old_mode(&request.headers, &self.file.headers, &mut headers);
-        if self.check_tags().is_ok() && !self.file.tags.is_empty() {
+        // Without their count, the file would seem to have no tags.
+        self.check_tags()?;
+        if !self.file.tags.is_empty() {
             headers.insert("x-amz-tagging-count", self.file.tags.len().into());
         }
         for name in headers::STANDARD {

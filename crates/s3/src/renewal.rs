@@ -16,7 +16,7 @@ impl Api {
             .map(|name| parameter(&request.uri, name).unwrap_or_default().into_owned());
         let bucket = self.whole_bucket(request).await?;
         let query = Query { prefix, delimiter, after, ..Query::all(bucket) };
-        let page = self.store.reads.list_known_objects(query).await?;
+        let page = self.store.reads.list_objects(query).await?;
         let calendar = self.store.leadership.calendar();
         let dated = |Listed { key, serial, size_bytes, modified_ms, ends, .. }| DatedFile {
             key,

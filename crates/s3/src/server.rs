@@ -20,7 +20,7 @@ use objects::{Failure, LeaseQuestion, Store};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use protocol::{READ_ONLY_HEADER, UNREAD_SECTORS_HEADER};
+use protocol::READ_ONLY_HEADER;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
@@ -52,6 +52,7 @@ use crate::lab_page;
 /// No bucket can have these names.
 const READY_PATH: &str = "/_ready";
 const WAITING_PATH: &str = "/_waiting";
+const CATCHING_UP: &str = "the gateway is catching up with the network";
 const CORS_REQUEST_HEADERS: &str =
     "Origin, Access-Control-Request-Method, Access-Control-Request-Headers";
 const MAX_CONNECTIONS: u64 = 32_768;
@@ -74,6 +75,8 @@ type Labels = [(&'static str, String); 2];
 /// Accepts connections, and serves S3 on them once it has been opened.
 pub struct Server {
     open: OnceLock<(Api, S3Service)>,
+    /// It says why the server has not been opened.
+    starting: OnceLock<Arc<Store>>,
     signatures: Signatures,
     refusals: Refusals,
     access_log: Arc<AccessLog>,
@@ -99,6 +102,7 @@ impl Server {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let server = Self {
             open: OnceLock::new(),
+            starting: OnceLock::new(),
             signatures: Signatures::new(roster.clone()),
             refusals: Refusals::new(roster),
             access_log,
@@ -115,6 +119,11 @@ impl Server {
         let seconds = server.seconds.clone();
         registry.register("s3_response_seconds", "Time to each response's headers", seconds);
         Arc::new(server)
+    }
+
+    /// Until it is opened, its refusals give this store's reasons.
+    pub fn wait_for(&self, store: Arc<Store>) {
+        _ = self.starting.set(store);
     }
 
     /// Answers requests from now on, instead of refusing them with a 503.
@@ -259,7 +268,10 @@ impl Server {
 
     /// Fails if no such request can be served now, whoever sent it.
     async fn admit(&self, is_for_writing: bool, may_answer_early: bool) -> S3Result<Admitted<'_>> {
-        let behind = || Failure::unconfirmed("the gateway is catching up with the network");
+        let behind = || match self.starting.get().and_then(|store| store.why_closed()) {
+            Some(why) => Failure::Network(format!("{CATCHING_UP}, and is closed because {why}")),
+            None => Failure::unconfirmed(CATCHING_UP),
+        };
         let open = self.open.get().ok_or_else(behind)?;
         let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
         let pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
@@ -276,7 +288,7 @@ impl Server {
     /// Whether nothing is known that would make us refuse every listing.
     async fn can_list(&self) -> bool {
         self.admit(false, true).await.is_ok_and(|((api, _), ..)| {
-            api.store.roster.now().is_ok() && api.store.reads.incomplete().is_none()
+            api.store.roster.now().is_ok() && api.store.reads.check_whole().is_ok()
         })
     }
 
@@ -358,16 +370,11 @@ impl Server {
             return Err(refusal);
         }
         let progress = request.extensions().get::<Arc<Progress>>().cloned().unwrap_or_default();
-        let incomplete = store.reads.incomplete();
         let mut response = self.signatures.pass_on(request, service).await?;
         // `s3s` takes any failure to read a document for a fault of ours.
         progress.check_elements()?;
         lay_out(&mut response);
-        let mut response = Box::pin(api.release(&visit, response)).await?;
-        if let Some(incomplete) = incomplete {
-            response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());
-        }
-        Ok(response)
+        Box::pin(api.release(&visit, response)).await
     }
 }
 

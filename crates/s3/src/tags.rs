@@ -34,7 +34,7 @@ impl Api {
     ) -> S3Result<Serial> {
         let (is_newest, contention) = (parse_version(version)?.is_none(), Contention::begin());
         loop {
-            let file = self.find_current(&name, version).await?.version;
+            let file = self.find(&name, version).await?.version;
             // A copy onto itself that is in flight would carry the old tags into the next version.
             let basis = is_newest.then_some(Basis { version: file, is_newest, tags: None });
             match self

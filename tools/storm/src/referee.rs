@@ -156,7 +156,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         read_cache_bytes: Some(0),
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
-        serve_incomplete_after_s: None,
+        serve_incomplete_after_s: (),
         stop_timeout_s: None,
         read_only: false,
         tls: None,

@@ -5,7 +5,7 @@ use metadata::names::{Bucket, Serial};
 use protocol::{Credits, Window};
 
 use crate::sql::{Db, Row, all, run};
-use crate::{Catalogue, Due, Intent, Result, Turn, buckets, gaps, intents};
+use crate::{Catalogue, Due, Intent, Result, Turn, buckets, intents};
 
 const FILES_AT_ONCE: u64 = 1024;
 const DUE: &str = "
@@ -72,7 +72,7 @@ impl Catalogue {
     ) -> Result<Option<(Serial, Vec<LockedDue>)>> {
         let (schedule, (paid, version)) = (self.schedule.get().copied(), Due::position(after));
         let write = move |db: Db| {
-            if gaps::any(db)? || intents::is_flying(db, &intent.name)? {
+            if intents::is_flying(db, &intent.name)? {
                 return Ok(None);
             }
             let params = (-buckets::id(db, &bucket)?, due_by.0, paid, version, FILES_AT_ONCE);

@@ -20,7 +20,7 @@ use itertools::Itertools;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use protocol::{
     AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, DELETION_ID_HEADER, DeletionId, Quote,
-    READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER,
+    READ_ONLY_HEADER, Receipt,
 };
 use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
 use reqwest::{Response, Url};
@@ -37,8 +37,6 @@ use self::multipart::PARTS_AT_ONCE;
 pub use self::upload::{Reached, Upload};
 
 const USER_AGENT: &str = "lanternvault";
-/// A request with this in [`UNREAD_SECTORS_HEADER`] takes a listing that may lack files.
-pub const ALLOW_UNREAD: &str = "allow";
 /// The most headers in a request or an answer. A file's 8 KiB of metadata can make 682.
 pub const MAX_HEADERS: usize = 1024;
 const REGION: &str = "us-east-1";
@@ -67,7 +65,6 @@ pub struct S3 {
     bypasses_cache: bool,
     awaits_writes: bool,
     saw_read_only: Arc<AtomicBool>,
-    saw_incomplete: Arc<AtomicBool>,
 }
 
 impl S3 {
@@ -91,7 +88,6 @@ impl S3 {
             bypasses_cache: false,
             awaits_writes: false,
             saw_read_only: Arc::default(),
-            saw_incomplete: Arc::default(),
         })
     }
 
@@ -127,15 +123,9 @@ impl S3 {
         self.saw_read_only.load(Ordering::Relaxed)
     }
 
-    /// Whether any listing or receipt so far came from a catalogue that was rebuilt without some
-    /// sectors, and so may leave out files or be out of date.
-    pub fn saw_incomplete(&self) -> bool {
-        self.saw_incomplete.load(Ordering::Relaxed)
-    }
-
-    /// Whether either is so, and the gateway may not have heard of a later version or a deletion.
+    /// Whether the gateway may not have heard of a later version or a deletion.
     pub fn may_be_stale(&self) -> bool {
-        self.saw_read_only() || self.saw_incomplete()
+        self.saw_read_only()
     }
 
     /// Fetches a listing or a receipt.
@@ -144,14 +134,13 @@ impl S3 {
     }
 
     async fn begin_look_up(&self, url: Url) -> Result<Response, S3Error> {
-        let mut request = self.http.get(url).header(UNREAD_SECTORS_HEADER, ALLOW_UNREAD);
+        let mut request = self.http.get(url);
         if self.awaits_writes {
             request = request.header(AWAIT_WRITES_HEADER, "true");
         }
         let response = send(request, PATIENCE).await?;
-        let has = |header| response.headers().contains_key(header);
-        self.saw_read_only.fetch_or(has(READ_ONLY_HEADER), Ordering::Relaxed);
-        self.saw_incomplete.fetch_or(has(UNREAD_SECTORS_HEADER), Ordering::Relaxed);
+        let is_read_only = response.headers().contains_key(READ_ONLY_HEADER);
+        self.saw_read_only.fetch_or(is_read_only, Ordering::Relaxed);
         Ok(response)
     }
 

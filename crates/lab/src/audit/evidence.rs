@@ -25,7 +25,7 @@ use crate::drawer::{Hashed, MISSING, OwnDrawer};
 use crate::hidden::note_hidden_by_others;
 use crate::kept::Own;
 use crate::keyless::{Certificates, FileProof};
-use crate::options::{ASK_TIMEOUT, check_complete};
+use crate::options::ASK_TIMEOUT;
 use crate::output::{note, one_line};
 use crate::receipt::fetch_checked;
 
@@ -116,8 +116,6 @@ impl Auditor {
         });
         let checked: Vec<_> = checked.collect().await;
         warnings.extend(self.drawer.sync().err().as_ref().map(one_line));
-
-        warnings.extend(check_complete(&self.s3).err().as_ref().map(one_line));
 
         // Reading can take hours, so the proofs are looked up last.
         let overall = self.health.check_network().await;

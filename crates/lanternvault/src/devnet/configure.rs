@@ -75,7 +75,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         read_cache_bytes: plan.read_cache_bytes,
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
-        serve_incomplete_after_s: None,
+        serve_incomplete_after_s: (),
         stop_timeout_s: None,
         read_only: false,
         tls: member.shard.tls.clone(),

@@ -58,11 +58,6 @@ impl Accounts {
 
     /// Dates a new file's lock, and gives the credit that must be set aside for it.
     pub(crate) fn price_lock(&self, kind: &mut Kind) -> Result<Credits, Failure> {
-        // The entry itself says that a default may be owed, so that any later catalogue knows it.
-        if let Kind::File(file) = kind {
-            file.lock.is_default |=
-                file.lock.retention.is_none() && self.catalogue.incomplete().is_some();
-        }
         match kind {
             Kind::File(file) if file.lock != Lock::default() => {
                 file.lock = self.dated(file.lock)?;

@@ -149,11 +149,9 @@ impl Accounts {
         })
     }
 
-    /// What a tenant was charged in a period. An unread sector may hold more, so then it fails.
+    /// What a tenant was charged in a period.
     pub async fn bill(&self, tenant: &str, period: Period) -> Result<Bill, Failure> {
-        if self.reads.incomplete().is_some() {
-            return Err(Failure::Incomplete);
-        }
+        self.reads.check_whole()?;
         let charges = self.catalogue.charges(tenant.into(), period).await?;
         Ok(self.roster.now()?.bill(tenant, period, charges))
     }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use catalogue::Witness;
+use catalogue::{CatalogueError, Witness};
 use client::SubmitError;
 use protocol::calls::question::LeaseOf;
 use protocol::{Action, LEASE_TICKS, LeaseId, Rejection, SectorId};
@@ -79,15 +79,6 @@ impl Leadership {
         }
     }
 
-    /// Keeps serials in step with the ledger's time, by which a rebuild dates a sector that it cannot
-    /// read. The lease is kept after the tick is read, so a successor still counts from a later one.
-    pub(crate) async fn advance_serials(&self) -> Result<(), CatchUpError> {
-        let Some(&lease) = self.lease.get() else { return Ok(()) };
-        let tick = self.network.time().await?.tick;
-        self.submit_for_lease(Action::KeepLease(lease)).await?;
-        Ok(self.catalogue.number_from(tick).await?)
-    }
-
     /// Only the first call counts, since a run saves under one lease.
     pub(crate) fn open_sectors(self: &Arc<Self>, lease: LeaseId) {
         if self.saving_under.set(lease).is_ok() {
@@ -101,6 +92,14 @@ impl Leadership {
                 }
             });
         }
+    }
+
+    /// For a run that is not level yet. What it saves must change no answer, since its predecessors
+    /// may not have been outwaited.
+    pub(crate) async fn open_sectors_early(self: &Arc<Self>) -> Result<(), CatalogueError> {
+        let [lease, _] = self.catalogue.leases().await?;
+        self.open_sectors(lease);
+        Ok(())
     }
 
     pub(crate) fn has_opened_sectors(&self) -> bool {
@@ -122,6 +121,7 @@ impl Leadership {
 
     /// Notes the lease under which this run has recovered. A run has only one.
     pub(crate) fn hold_lease(&self, lease: LeaseId) -> LeaseId {
+        self.lead_while_closed(false);
         *self.lease.get_or_init(|| lease)
     }
 }

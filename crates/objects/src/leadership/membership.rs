@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use catalogue::{CatalogueError, Reach, Run, RunId};
@@ -96,11 +97,24 @@ impl Leadership {
 
     /// Whether the chores that one gateway does for all fall to us.
     pub(crate) fn is_leader(&self) -> bool {
-        leader(&self.members.borrow()) == Some(self.run)
+        self.leads(&self.members.borrow())
     }
 
     pub(crate) async fn until_leader(&self) {
-        _ = self.members.subscribe().wait_for(|runs| leader(runs) == Some(self.run)).await;
+        _ = self.members.subscribe().wait_for(|runs| self.leads(runs)).await;
+    }
+
+    fn leads(&self, runs: &[Run]) -> bool {
+        leader(runs).map_or(self.leads_while_closed(), |leader| leader == self.run)
+    }
+
+    pub(crate) fn leads_while_closed(&self) -> bool {
+        self.leads_while_closed.load(Ordering::Acquire)
+    }
+
+    /// Only for the run that has taken the key, while no run is level.
+    pub(crate) fn lead_while_closed(&self, leads: bool) {
+        self.leads_while_closed.store(leads, Ordering::Release);
     }
 
     /// Every run on the catalogue, at our last heartbeat.

@@ -13,6 +13,7 @@ mod read_lease;
 mod readiness;
 mod stamps;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use archive::Archive;
@@ -47,6 +48,8 @@ pub struct Leadership {
     saving_under: OnceLock<LeaseId>,
     /// The only lease under which this run answers, if it has opened during a halt.
     reading_under: OnceLock<LeaseId>,
+    /// Whether this run holds the key, and keeps its files although it cannot become level yet.
+    leads_while_closed: AtomicBool,
     confirmations: Confirmations,
     succession: Mutex<Option<Succession>>,
     /// What this run last told the ledger.
@@ -71,6 +74,7 @@ impl Leadership {
             lease: OnceLock::new(),
             reading_under: OnceLock::new(),
             saving_under: OnceLock::new(),
+            leads_while_closed: AtomicBool::new(false),
             confirmations: Confirmations::default(),
             succession: Mutex::default(),
             published: Mutex::default(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use catalogue::{Basis, Incomplete, Page, Part, Plan, Query, Version};
+use catalogue::{Basis, Page, Part, Plan, Query, Version};
 use metadata::lock::Lock;
 use metadata::names::{Bucket, Name, Serial};
 use protocol::{Claim, DeletionId, LockPage, Receipt};
@@ -52,10 +52,6 @@ impl Reads {
         Ok(self.catalogue.has_ever_had(bucket).await?)
     }
 
-    pub fn incomplete(&self) -> Option<Incomplete> {
-        self.catalogue.incomplete()
-    }
-
     pub async fn is_being_written(&self, name: &Name) -> Result<bool, Failure> {
         Ok(self.catalogue.is_being_written(name).await?)
     }
@@ -74,10 +70,11 @@ impl Reads {
         Ok(self.catalogue.lock(file).await?)
     }
 
-    /// Fails if the removal of one of these versions' locks may have ended before a rebuild.
+    /// Fails if the removal of one of these versions' locks may have ended before a rebuild. In
+    /// read-only mode nobody could confirm the lock, and so the file could never be read.
     async fn check_locks(&self, files: Vec<Serial>) -> Result<(), Failure> {
         match self.catalogue.first_lock_in_doubt(files).await? {
-            Some(version) if !self.allows_stale() => {
+            Some(version) if !self.is_read_only => {
                 Err(Failure::LockInDoubt { key: self.key_of(version).await?, version })
             }
             _ => Ok(()),
@@ -93,6 +90,7 @@ impl Reads {
         prefix: Name,
         after: (String, Serial),
     ) -> Result<LockPage, Failure> {
+        self.check_whole()?;
         let page = self.catalogue.list_locks(prefix, after).await?;
         let files = page.versions.iter().map(|it| Serial(it.version.cast_signed()));
         self.check_locks(files.collect()).await?;
@@ -109,13 +107,12 @@ impl Reads {
         self.knows_uploads.load(Ordering::Acquire).then_some(()).ok_or_else(behind)
     }
 
-    /// Clients resume what is listed. So it leaves out the uploads that an unread sector may have
-    /// ended, which cannot be completed, and those that one which was given up may have.
+    /// Clients resume what is listed. So it leaves out the uploads that a sector which was given up may
+    /// have ended.
     pub async fn list_uploads(&self, query: Query) -> Result<Page, Failure> {
         self.check_uploads()?;
-        let incomplete = self.catalogue.incomplete();
+        self.check_whole()?;
         let mut page = self.catalogue.list_uploads(query).await?;
-        page.items.retain(|upload| !incomplete.is_some_and(|it| it.may_supersede(upload.serial)));
         page.items.retain(|upload| !self.catalogue.predates_a_loss(upload.serial));
         Ok(page)
     }
@@ -133,9 +130,10 @@ impl Reads {
         Ok(self.catalogue.times_before(name, id).await?)
     }
 
+    /// One from before a loss counts as over, since its abort or its completion may be what was lost.
     pub async fn upload(&self, name: &Name, id: Serial) -> Result<Option<Plan>, Failure> {
         self.check_uploads()?;
-        Ok(self.catalogue.upload(name, id).await?)
+        Ok(self.catalogue.upload(name, id).await?.filter(|_| !self.catalogue.predates_a_loss(id)))
     }
 
     /// It may be stale or have ended, so it is only for prefetching.

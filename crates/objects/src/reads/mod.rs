@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use archive::Archive;
-use catalogue::{Catalogue, CatalogueError, Incomplete, Page, Query, Term, Version};
+use catalogue::{Catalogue, CatalogueError, Page, Query, Term, Version};
 use client::{ReadCache, Reader};
 use futures::{StreamExt, TryStreamExt, stream};
 use metadata::Rent;
@@ -40,10 +40,10 @@ pub struct Reads {
     expiry: Arc<Expiry>,
     /// Its contents expire, so that even a popular file is asked of its nodes several times a window.
     pub cache: Option<Arc<ReadCache>>,
-    /// From when the operator allows answers that may be stale, if ever.
-    stale_from: Option<Instant>,
     /// Whether the catalogue is served as it is, without the ledger.
     is_read_only: bool,
+    /// Whether such a catalogue may lack any name.
+    is_partial: bool,
     /// Whether the catalogue is known to lack no unfinished upload.
     knows_uploads: AtomicBool,
     /// For better copies of files that could not be read.
@@ -67,7 +67,7 @@ impl Reads {
             expiry: expiry.clone(),
             cache: (cache_bytes > 0)
                 .then(|| ReadCache::new(cache_bytes, handles.profile.window() / 4, registry)),
-            stale_from: options.stale_after().map(|after| Instant::now() + after),
+            is_partial: options.is_partial,
             is_read_only: options.read_only,
             knows_uploads: options.read_only.into(),
             searches: Arc::new(Semaphore::new(SEARCHES_AT_ONCE)),
@@ -75,25 +75,16 @@ impl Reads {
     }
 
     /// One version of a key, or else its newest. It fails rather than say that there is no file
-    /// when a sector that has not been read may hold one, or give as the newest one that may not be.
+    /// when the catalogue is partial, or give as the newest one that a lost entry may have hidden.
     pub async fn version(
         &self,
         name: &Name,
         id: Option<Serial>,
     ) -> Result<Option<Version>, Failure> {
         let terms = |found: &Option<Version>| found.iter().map(Version::term).collect();
-        let incomplete = self.catalogue.incomplete();
-        let allows_stale = self.forbidding_gaps().is_none();
         let found = self.without_ended(|| self.catalogue.version(name, id), terms).await?;
-        let may_be_unread = |incomplete: Incomplete| match (&found, id) {
-            (Some(newest), None) => {
-                incomplete.may_supersede(newest.id) && !(allows_stale && newest.file().is_some())
-            }
-            (Some(_), Some(_)) => false,
-            (None, wanted) => wanted.is_none_or(|wanted| incomplete.may_supersede(wanted)),
-        };
-        if incomplete.is_some_and(may_be_unread) {
-            return Err(Failure::Incomplete);
+        if found.as_ref().is_none_or(|it| id.is_none() && it.file().is_none()) {
+            self.check_whole()?;
         }
         // A file whose first term is not nearly over is younger than any tombstone that has ended.
         let due_by = self.leadership.known_window().map(|now| self.schedule.due_by(now));
@@ -110,10 +101,10 @@ impl Reads {
     /// Fails if a tombstone that has ended may have hidden one of these files.
     async fn check_undoubted(&self, versions: Vec<Serial>) -> Result<(), Failure> {
         match self.catalogue.first_in_doubt(versions).await? {
-            Some(version) if !self.allows_stale() => {
+            Some(version) => {
                 Err(Failure::MayBeHidden { key: self.key_of(version).await?, version })
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 
@@ -125,7 +116,7 @@ impl Reads {
         wanted: impl Fn(&str) -> bool,
     ) -> Result<(), Failure> {
         let doubted = self.catalogue.doubted_buckets(tenant, name).await?;
-        let first = doubted.into_iter().find(|name| wanted(name) && !self.allows_stale());
+        let first = doubted.into_iter().find(|name| wanted(name));
         first.map_or(Ok(()), |name| Err(Failure::BucketInDoubt(name)))
     }
 
@@ -133,27 +124,19 @@ impl Reads {
         self.check_buckets(&bucket.tenant, Some(&bucket.name), |_| true).await
     }
 
-    /// Why a version's tags may be out of date, unless the operator allows that. `gaps` are from
-    /// before it was found.
-    pub fn unsure_tags(&self, version: &Version, gaps: Option<Incomplete>) -> Option<Failure> {
-        if gaps.is_some_and(|gaps| gaps.may_supersede(version.id)) {
-            return Some(Failure::Incomplete);
-        }
-        (self.doubts_tags(version) && !self.allows_stale()).then_some(Failure::TagsInDoubt)
+    /// Fails if a later change to a version's tags may have been lost. In read-only mode nobody could
+    /// confirm them, and so the file could never be read.
+    pub fn check_tags(&self, version: &Version) -> Result<(), Failure> {
+        (self.is_read_only || !self.doubts_tags(version)).then_some(()).ok_or(Failure::TagsInDoubt)
     }
 
-    /// It is refused while a sector is unread, whatever the operator allows. `sync --delete` would
-    /// delete a lab's own copy of each file that is missing, which may be the last.
     pub async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
-        match self.catalogue.incomplete() {
-            Some(_) => Err(Failure::Incomplete),
-            None => self.list_known_objects(query).await,
-        }
+        self.check_whole()?;
+        self.list_known_objects(query).await
     }
 
-    /// The same for a client that tells its user if files may be missing.
+    /// The same for a page that tells its reader if files may be missing.
     pub async fn list_known_objects(&self, query: Query) -> Result<Page, Failure> {
-        self.check_complete()?;
         let list = || self.catalogue.list_objects(query.clone());
         let page = self.without_ended(list, |page| page.terms.clone()).await?;
         self.check_undoubted(page.terms.iter().map(|term| term.version).collect()).await?;
@@ -161,7 +144,7 @@ impl Reads {
     }
 
     pub async fn list_versions(&self, query: Query) -> Result<Page, Failure> {
-        self.check_complete()?;
+        self.check_whole()?;
         let list = || self.catalogue.list_versions(query.clone());
         self.without_ended(list, |page| page.terms.clone()).await
     }
@@ -199,7 +182,7 @@ impl Reads {
                 ends => self.catalogue.note_end(Term { ends, ..term }).await?,
             },
             None if self.expiry.end_term(term.version).await? => {}
-            None => return self.check_complete().map(|()| false),
+            None => return Ok(false),
         }
         Ok(true)
     }
@@ -224,29 +207,10 @@ impl Reads {
         });
     }
 
-    /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call
-    /// this before the lookup that it qualifies.
-    pub fn forbidding_gaps(&self) -> Option<Incomplete> {
-        self.catalogue.incomplete().filter(|_| !self.allows_stale())
-    }
-
-    fn allows_stale(&self) -> bool {
-        self.stale_from.is_some_and(|from| from <= Instant::now())
-    }
-
-    /// For an answer that any unread sector could change, such as a listing.
-    pub fn check_complete(&self) -> Result<(), Failure> {
-        self.forbidding_gaps().map_or(Ok(()), |_| Err(Failure::Incomplete))
-    }
-
-    /// Fails unless no unread sector can hold a newer version of this key. An operator may allow a
-    /// stale answer, but a write that depended on an outdated version would make the mistake permanent.
-    pub async fn check_current(&self, name: &Name) -> Result<(), Failure> {
-        let Some(incomplete) = self.catalogue.incomplete() else { return Ok(()) };
-        match self.catalogue.version(name, None).await? {
-            Some(newest) if !incomplete.may_supersede(newest.id) => Ok(()),
-            _ => Err(Failure::Incomplete),
-        }
+    /// For a listing, or an answer that a name is absent. It fails only in read-only mode, on a catalogue
+    /// that is partial. `sync --delete` would delete a lab's own copy of each file that is missing.
+    pub fn check_whole(&self) -> Result<(), Failure> {
+        (!self.is_partial).then_some(()).ok_or(Failure::Partial)
     }
 
     /// Reads the bytes of the versions that were found.

@@ -29,40 +29,14 @@ impl Reads {
     /// A bucket's settings as its tenant left them. It fails if they are in doubt.
     pub async fn settings_to_show(&self, bucket: &Bucket) -> Result<Settings, Failure> {
         match self.catalogue.settings(bucket).await? {
-            Some(entry) if self.catalogue.doubts_settings(&entry) && !self.allows_stale() => {
-                Err(Failure::SettingsInDoubt)
-            }
+            Some(entry) if self.catalogue.doubts_settings(&entry) => Err(Failure::SettingsInDoubt),
             entry => Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default()),
         }
     }
 
-    /// A bucket's Object Lock, if it is known to be on. One who `needs_default` is refused while a
-    /// sector that has not been read may have changed that.
-    pub async fn bucket_lock(
-        &self,
-        bucket: &Bucket,
-        needs_default: bool,
-    ) -> Result<Option<BucketLock>, Failure> {
-        let incomplete = self.catalogue.incomplete().filter(|_| needs_default);
-        let Some(entry) = self.catalogue.settings(bucket).await? else { return Ok(None) };
-        let is_unsure = incomplete.is_some_and(|it| it.may_supersede(entry.version));
-        match entry.into_settings().object_lock {
-            Some(_) if is_unsure => Err(Failure::Incomplete),
-            lock => Ok(lock),
-        }
-    }
-
-    /// Whether a bucket has Object Lock on. It fails if a sector that has not been read may say so.
-    pub async fn has_object_lock(&self, bucket: &Bucket) -> Result<bool, Failure> {
-        let incomplete = self.catalogue.incomplete();
-        let entry = self.catalogue.settings(bucket).await?;
-        let version = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
-        match entry.and_then(|entry| entry.into_settings().object_lock) {
-            None if incomplete.is_some_and(|it| it.may_supersede(version)) => {
-                Err(Failure::Incomplete)
-            }
-            lock => Ok(lock.is_some()),
-        }
+    /// A bucket's Object Lock, if it is on.
+    pub async fn bucket_lock(&self, bucket: &Bucket) -> Result<Option<BucketLock>, Failure> {
+        Ok(self.settings(bucket).await?.object_lock)
     }
 
     /// Doubted settings grant nothing and stop no renewal. They only keep the bucket's public name,
@@ -75,19 +49,13 @@ impl Reads {
         Settings { holds_public_name, object_lock, ..Settings::default() }
     }
 
-    /// It fails whenever the bucket may have been closed without the catalogue's knowing: while a
-    /// sector has not been read, and in read-only mode, in which the catalogue may be a backup.
+    /// It fails in read-only mode, in which the catalogue may be a backup from before the bucket was closed.
     pub async fn public_name(&self, name: &str) -> Result<PublicName, Failure> {
         if self.is_read_only {
             let why = "the gateway is in read-only mode, and serves only signed requests";
             return Err(Failure::Network(why.into()));
         }
-        let incomplete = self.catalogue.incomplete();
         let entry = self.catalogue.public_name(name).await?;
-        let version = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
-        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(version)) {
-            return Err(Failure::Incomplete);
-        }
         Ok(match entry.map(|entry| (entry.bucket.clone(), self.in_force(entry))) {
             Some((bucket, it)) if it.holds_public_name => PublicName::Held(bucket, it.into()),
             Some(_) => PublicName::Released,

@@ -14,25 +14,20 @@ impl Recovery {
     /// Takes what is no longer to be read out of a gap, once the doubts that it leaves are stored.
     pub(super) async fn narrow_gap(&self, gap: Gap, attempt: Attempt) -> Result<(), CatchUpError> {
         // In a long wait, the pieces of an entry that is read at last may have ended elsewhere.
-        let was_awaited = gap.horizon.is_some() && attempt.unread.is_empty();
-        if was_awaited {
-            self.take_in_saved_doubts().await;
-        }
-        if attempt.has_ended || attempt.is_given_up || was_awaited {
+        let was_awaited = gap.has_failed
+            && attempt.unread.is_empty()
+            && self.began_before(self.network.time().await?.window);
+        if attempt.has_ended || !attempt.lost.is_empty() || was_awaited {
             let _editing = self.statements.lock().await;
             let last = self.statements.read().await?;
             let mut next = last.clone();
             self.add_doubts(&mut next).await?;
             // What was saved or confirmed after an earlier rebuild gave the sector up stays certain.
-            let new = attempt.lost.iter().filter(|it| !last.given_up.contains_key(it));
-            if attempt.is_given_up && new.clone().next().is_some() {
-                let horizon = match gap.horizon {
-                    Some(horizon) => horizon,
-                    None => self.catalogue.serial_above_earlier_writes().await?,
-                };
-                next.given_up.extend(new.map(|sector| (*sector, horizon)));
-                next.files_doubted_below = next.files_doubted_below.max(horizon);
-                next.doubted_below = next.doubted_below.max(horizon);
+            if !attempt.lost.is_subset(&last.lost_sectors) {
+                let above_all = self.catalogue.serial_above_earlier_writes().await?;
+                next.lost_sectors.extend(attempt.lost);
+                next.files_doubted_below = next.files_doubted_below.max(above_all);
+                next.doubted_below = next.doubted_below.max(above_all);
             }
             if next != last {
                 self.statements.write(next.clone()).await?;

@@ -5,18 +5,19 @@
 //! disk has an old bookmark and an empty one has none, so nothing needs to be detected. When one of
 //! several gateways dies, another does the same for that one's sectors alone.
 //!
-//! What cannot be read at a start is kept as [`Gap`]s, which are retried while the gateways serve.
-//! So is a sector whose lane does not close, unless the catalogue is known to be intact.
+//! What is to be read is kept as [`Gap`]s, and the gateways stay [closed] until none is left. A sector
+//! whose lane does not close is one too. A catalogue that is known to be intact lacks no acknowledged
+//! write, so it needs no gap: its last run is settled as a dead peer's is.
 
+mod closed;
 mod doubts;
-mod horizons;
 mod lost_sectors;
 mod read_back;
 mod saved_doubts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use archive::Archive;
@@ -27,24 +28,26 @@ use futures::future::{Either, OptionFuture};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::names::Serial;
 use metadata::schedule::Schedule;
+use prometheus_client::registry::Registry;
 use proof::{Layout, SectorRoot};
-use protocol::calls::question::{Locate, Now, SectorsOf};
+use protocol::calls::question::{Locate, Now, SectorsOf, Time};
 use protocol::calls::tails::BatchesOf;
-use protocol::{Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, SectorInfo, Tick};
+use protocol::{
+    Action, Committee, LeaseId, PlacedBatch, Profile, SectorId, SectorInfo, Tick, Window,
+};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::lost_sectors::Waits;
+use self::closed::Obstacles;
 use self::read_back::{Attempt, ReadBack};
 use crate::context::{ASK_TIMEOUT, Handles, Options};
-use crate::failure::CatchUpError;
+use crate::failure::{CatchUpError, Failure};
 use crate::leadership::Leadership;
 use crate::statements::StatementFile;
 use crate::upload_notes::UploadNotes;
 
 const LOOKS_PER_TICK: u32 = 8;
 const QUESTIONS_AT_ONCE: usize = 32;
-const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// If its predecessors take longer than this to outwait, a gateway opens for reads meanwhile.
 const USUAL_WAIT: Duration = Duration::from_secs(6);
 /// A lane closes in moments, unless the verifiers have restarted and wait for one of its nodes.
@@ -73,14 +76,13 @@ pub(crate) struct Recovery {
     statements: StatementFile,
     leadership: Arc<Leadership>,
     lost_sectors: Vec<SectorId>,
-    waits: Mutex<Waits>,
-    /// Until then, a node that is restarting or cut off costs a rebuild only time.
-    wait_for_gaps: Duration,
+    /// Those that the usage file said were given up, when this run became level.
+    given_up: Mutex<BTreeSet<SectorId>>,
+    obstacles: Obstacles,
+    /// When this run first took the key.
+    began: OnceLock<(Instant, Window)>,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
-    /// The root over the batches that our earlier runs recorded in each sector, as the start found
-    /// them, if the sector's run had left no write in flight.
-    own_roots: Mutex<BTreeMap<SectorId, SectorRoot>>,
     /// The sectors that the last attempt at a takeover could not close.
     unclosed: Mutex<BTreeSet<SectorId>>,
     /// The last copy of the usage file that was read, and the serial below which it doubts files.
@@ -94,9 +96,8 @@ impl Recovery {
         handles: &Handles,
         leadership: &Arc<Leadership>,
         options: &Options,
+        registry: &mut Registry,
     ) -> Self {
-        let profile = &handles.profile;
-        let until_repair = profile.window() * profile.repair_after + profile.grace();
         Self {
             network: handles.network.clone(),
             archive: handles.archive.clone(),
@@ -107,12 +108,10 @@ impl Recovery {
             statements: handles.statements.clone(),
             leadership: leadership.clone(),
             lost_sectors: options.lost_sectors.clone(),
-            waits: Mutex::new(Waits::new(until_repair)),
-            wait_for_gaps: options
-                .stale_after()
-                .map_or(until_repair, |after| after.min(until_repair)),
+            given_up: Mutex::default(),
+            obstacles: Obstacles::registered(registry),
+            began: OnceLock::new(),
             floor: Mutex::default(),
-            own_roots: Mutex::default(),
             unclosed: Mutex::default(),
             saved_doubt: Mutex::default(),
             saves: Saves::default(),
@@ -120,8 +119,8 @@ impl Recovery {
         }
     }
 
-    /// Settles every write that was ever begun under our key, except those in segments that cannot
-    /// be read, which leave the catalogue incomplete. No other run may be level.
+    /// Settles every write that was ever begun under our key, however long that takes. If the catalogue
+    /// is intact, it may leave some that were never acknowledged. No other run may be level.
     async fn settle_all(
         &self,
         mut retired: Vec<RunId>,
@@ -132,29 +131,32 @@ impl Recovery {
         let statement = self.note_missed_entries(&survey, is_intact).await?;
         self.doubt_by_serials(&statement).await?;
         self.catalogue.restore_usage(statement).await?;
-        if is_intact && survey.unclosed().next().is_some() {
-            // All that these runs acknowledged is recorded, so they can be settled as dead peers are.
-            let theirs = self.sectors_of(&std::mem::take(&mut retired)).await?;
+        if is_intact {
+            // All that these runs acknowledged is recorded. What is left of them goes to `take_over`.
+            let theirs = self.sectors_of(&retired).await?;
+            let (has_unclosed, mut gaps) = (survey.unclosed().next().is_some(), survey.gaps());
+            gaps.retain(|gap| theirs.contains_key(&gap.sector));
             survey.sectors.retain(|sector| !theirs.contains_key(&sector.id));
-            survey.progress.held.retain(|sector, _| !theirs.contains_key(sector));
+            let unread = match has_unclosed {
+                true => theirs.keys().copied().collect(),
+                false => self.read_unacknowledged(gaps).await?,
+            };
+            survey.progress.held.retain(|sector, _| !unread.contains(sector));
+            retired.retain(|run| unread.iter().all(|sector| theirs[sector] != *run));
         }
-        self.note_own_roots().await?;
-        self.catalogue.add_gaps(&survey.gaps()).await?;
+        self.catalogue.add_gaps(&self.with_own_roots(survey.gaps()).await?).await?;
+        let unclosed = survey.unclosed().map(|sector| (sector, None)).collect();
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
-
-        let mut gaps = self.fill_gaps(is_intact).await?;
-        let deadline = Instant::now() + self.wait_for_gaps;
-        while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
-            sleep(GAP_RETRY_INTERVAL).await;
-            gaps = self.fill_gaps(is_intact).await?;
+        while self.fill_gaps().await? {
+            if is_intact {
+                return Err(CatchUpError::NotIntact);
+            }
+            sleep(self.retry_pause()).await;
         }
-        if !gaps.is_empty() {
-            tracing::error!(
-                "going into service with an incomplete catalogue: some names are unknown"
-            );
-            self.catalogue.accept_gaps().await?;
-            self.lower_horizons(&gaps, &survey.sectors).await?;
-        }
+        // A lane's gap lasts until it has closed, so the bookmark can pass those sectors now.
+        self.catalogue
+            .move_bookmark(self.run, Progress { held: unclosed, ..<_>::default() })
+            .await?;
         self.catalogue.forget_runs(retired).await?;
         self.restore_uploads().await
     }
@@ -176,7 +178,7 @@ impl Recovery {
         let is_new = survey.since == Bookmark::default() && claimed.is_empty();
         if self.catalogue.is_behind(&last).await?
             || survey.gaps().iter().any(|gap| !claimed.contains_key(&gap.sector))
-            || !self.catalogue.gaps().await?.is_empty()
+            || self.catalogue.has_gaps().await?
             || (!is_intact && !is_new && self.is_a_term_old().await?)
         {
             self.add_doubts(&mut statement).await?;
@@ -205,14 +207,7 @@ impl Recovery {
             self.catalogue.let_retries_pass(run).await?;
         }
         self.until_ledger_has_our_receipts(&survey).await?;
-        let unreadable = Mutex::new(Vec::new());
-        let note = |gap: Gap, Attempt { unread, .. }| {
-            lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
-            future::ok(())
-        };
-        let gaps = survey.gaps();
-        self.read_back(gaps, BTreeSet::new(), note).await?;
-        let unreadable = lock(&unreadable).clone();
+        let unreadable = self.read_unacknowledged(survey.gaps()).await?;
         for sector in &unreadable {
             survey.progress.held.remove(sector);
             retired.retain(|run| theirs.get(sector) != Some(run));
@@ -220,6 +215,23 @@ impl Recovery {
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
         self.catalogue.forget_runs(retired).await?;
         if unreadable.is_empty() { Ok(()) } else { Err(CatchUpError::Unreadable(unreadable.len())) }
+    }
+
+    /// Tries once to read sectors of which every acknowledged write is recorded, and gives those that
+    /// may have more. No answer has rested on such a write, so giving one up leaves no doubt.
+    async fn read_unacknowledged(
+        &self,
+        gaps: Vec<Gap>,
+    ) -> Result<BTreeSet<SectorId>, CatchUpError> {
+        let unreadable = &Mutex::new(BTreeSet::new());
+        let note = |gap: Gap, Attempt { unread, .. }| async move {
+            if !unread.is_empty() && !self.has_every_batch_of(&gap).await? {
+                lock(unreadable).insert(gap.sector);
+            }
+            Ok(())
+        };
+        ReadBack::run(self, self.with_own_roots(gaps).await?, note).await?;
+        Ok(lock(unreadable).clone())
     }
 
     async fn sectors_of(&self, runs: &[RunId]) -> Result<BTreeMap<SectorId, RunId>, CatchUpError> {
@@ -342,93 +354,57 @@ impl Recovery {
         }
     }
 
-    /// Tries once more to read the gaps that the gateways are in service without.
-    pub(crate) async fn retry_gaps(&self) -> Result<(), CatchUpError> {
-        if self.leadership.is_leader()
-            && self.catalogue.incomplete().is_some()
-            && self.fill_gaps(false).await?.is_empty()
-        {
-            tracing::info!("every sector has now been read, so the catalogue is complete");
-        }
-        Ok(())
-    }
-
-    /// Tries each gap once, and returns those that remain.
-    async fn fill_gaps(&self, is_intact: bool) -> Result<Vec<Gap>, CatchUpError> {
+    /// Tries each gap once, and says whether any remains.
+    async fn fill_gaps(&self) -> Result<bool, CatchUpError> {
         self.catalogue
             .doubt_files_paid_before(self.statements.read().await?.doubted_before)
             .await?;
         let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let latest = gaps.iter().filter_map(|gap| gap.horizon).max();
-        let narrow = |mut gap: Gap, mut attempt: Attempt| async move {
-            if (attempt.is_given_up || !attempt.unread.is_empty())
-                && self.has_every_batch_of(gap.sector).await?
+        let narrow = |gap: Gap, mut attempt: Attempt| async move {
+            if !(attempt.lost.is_empty() && attempt.unread.is_empty())
+                && self.has_every_batch_of(&gap).await?
             {
                 tracing::info!(sector = %gap.sector, "the catalogue has all that is in this sector");
-                // A sector that was open at our start is still beyond the bookmark.
-                let held = [(gap.sector, None)].into();
-                self.catalogue.move_bookmark(self.run, Progress { held, ..<_>::default() }).await?;
                 attempt = Attempt::default();
-            }
-            // An intact catalogue has every write that was acknowledged since it went into service.
-            attempt.is_given_up &= !is_intact || gap.horizon.is_some();
-            if attempt.is_given_up {
-                // Later entries that share its pieces are given up with it, and have gaps too.
-                gap.horizon = gap.horizon.and(latest);
             }
             self.narrow_gap(gap, attempt).await
         };
-        let spared = Box::pin(self.spared_segments(&gaps, is_intact)).await?;
-        self.read_back(gaps, spared, narrow).await?;
-        if !is_intact {
-            self.take_in_saved_doubts().await;
-        }
-        Ok(self.catalogue.gaps().await?)
+        ReadBack::run(self, gaps, narrow).await?;
+        Ok(self.catalogue.has_gaps().await?)
     }
 
     /// A write is in flight from before its batch is sent until it is recorded. So a run that has
     /// recorded a batch's certificate, and has nothing in flight, has recorded all of that batch.
-    /// Reading back may record only part of one, so this comes first, and leaves out the gaps of
-    /// earlier starts.
-    async fn note_own_roots(&self) -> Result<(), CatchUpError> {
-        let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(()) };
-        let mut sectors = BTreeSet::from_iter(self.catalogue.quiet_sectors().await?);
-        self.catalogue.gaps().await?.iter().for_each(|gap| _ = sectors.remove(&gap.sector));
-        for sector in sectors {
-            let segments = self.catalogue.certified_batches(sector).await?;
-            let roots = Vec::from_iter(segments.values().map(|batches| layout.data_root(batches)));
-            if !roots.is_empty() {
-                lock(&self.own_roots).insert(sector, SectorRoot::of(&roots));
+    /// Reading back may record only part of one, so a sector that has a gap keeps the root that it had.
+    async fn with_own_roots(&self, mut new: Vec<Gap>) -> Result<Vec<Gap>, CatchUpError> {
+        let Ok(layout) = Layout::new(self.profile.segment_bytes()) else { return Ok(new) };
+        let quiet = BTreeSet::from_iter(self.catalogue.quiet_sectors().await?);
+        let earlier = self.catalogue.gaps().await?.into_iter().map(|it| (it.sector, it.own_root));
+        let earlier = BTreeMap::from_iter(earlier);
+        for gap in &mut new {
+            if let Some(root) = earlier.get(&gap.sector) {
+                gap.own_root = *root;
+            } else if quiet.contains(&gap.sector) {
+                let segments = self.catalogue.certified_batches(gap.sector).await?;
+                let roots = Vec::from_iter(segments.values().map(|it| layout.data_root(it)));
+                gap.own_root = (!roots.is_empty()).then(|| SectorRoot::of(&roots));
             }
         }
-        Ok(())
+        Ok(new)
     }
 
-    async fn has_every_batch_of(&self, sector: SectorId) -> Result<bool, CatchUpError> {
-        let Some(root) = lock(&self.own_roots).get(&sector).copied() else { return Ok(false) };
-        let question = Locate(sector);
+    async fn has_every_batch_of(&self, gap: &Gap) -> Result<bool, CatchUpError> {
+        let Some(root) = gap.own_root else { return Ok(false) };
+        let question = Locate(gap.sector);
         let found = self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
         Ok(found.is_some_and(|it| !it.open && it.data_root == root))
     }
 
-    async fn read_back<F: Future<Output = Result<(), CatchUpError>>>(
-        &self,
-        gaps: Vec<Gap>,
-        spared: BTreeSet<(SectorId, u32)>,
-        done: impl Fn(Gap, Attempt) -> F,
-    ) -> Result<(), CatchUpError> {
-        // A second copy of a batch changes no answer, so it need not outwait any predecessor.
-        let (leadership, [lease, _]) = (self.leadership.clone(), self.catalogue.leases().await?);
-        let open = Box::new(move || leadership.open_sectors(lease));
-        let lost = (&self.lost_sectors[..], spared);
-        ReadBack::run(&self.archive, open, &self.catalogue, lost, gaps, done).await
-    }
-
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.
     /// `known` is the roll as it was when we joined, and `is_intact` says whether `ours`, the
-    /// catalogue's witness, has shown it to be as it was left.
+    /// catalogue's witness, has shown it to be as it was left. `save_usage` saves a copy of the usage file.
     ///
     /// A run that is level and has beaten since is proof, for it beats only in a database that has
     /// forgotten nothing. After two beats it has heard of a commit that follows our joining, so it
@@ -439,6 +415,24 @@ impl Recovery {
         known: &[Run],
         ours: Option<&Witness>,
         is_intact: bool,
+        save_usage: impl AsyncFn() -> Result<(), Failure>,
+    ) -> Result<Option<LeaseId>, CatchUpError> {
+        let outcome = self.become_level(known, ours, is_intact, save_usage).await;
+        self.obstacles.set_other(match &outcome {
+            Err(why @ (CatchUpError::Leased | CatchUpError::Apart | CatchUpError::Forked)) => {
+                Some(why.to_string())
+            }
+            _ => None,
+        });
+        outcome
+    }
+
+    async fn become_level(
+        &self,
+        known: &[Run],
+        ours: Option<&Witness>,
+        is_intact: bool,
+        save_usage: impl AsyncFn() -> Result<(), Failure>,
     ) -> Result<Option<LeaseId>, CatchUpError> {
         let runs = self.leadership.members();
         let living = || runs.iter().filter(|run| !run.retired);
@@ -448,12 +442,14 @@ impl Recovery {
             }
             Some(peer) => peer.id,
             None if living().all(|run| !run.level && run.id >= self.run) => {
-                self.take_the_key(retired(&runs), ours, is_intact).await?;
+                self.take_the_key(retired(&runs), ours, is_intact, save_usage).await?;
                 self.run
             }
             None => return Ok(None),
         };
+        *lock(&self.given_up) = self.statements.read().await?.lost_sectors;
         self.catalogue.become_level(self.run, witness).await?;
+        self.obstacles.set_unread(Vec::new());
         let [lease, _] = self.catalogue.leases().await?;
         Ok(Some(self.leadership.hold_lease(lease)))
     }
@@ -463,6 +459,7 @@ impl Recovery {
         retired: Vec<RunId>,
         witness: Option<&Witness>,
         is_intact: bool,
+        save_usage: impl AsyncFn() -> Result<(), Failure>,
     ) -> Result<(), CatchUpError> {
         let is_forked =
             self.network.are_of_a_fork(self.catalogue.last_blocks().await?, ASK_TIMEOUT);
@@ -470,20 +467,36 @@ impl Recovery {
             return Err(CatchUpError::Forked);
         }
         let following = self.leadership.take_lease(witness, is_intact).await?;
-        let first_tick = self.tick_of_a_quorum().await?.after(1);
+        self.obstacles.set_other(None);
+        let now = self.time_of_a_quorum().await?;
+        let (first_tick, [lease, _]) = (now.tick.after(1), self.catalogue.leases().await?);
+        self.began.get_or_init(|| (Instant::now(), now.window));
         self.catalogue.set_last_blocks(self.network.last_blocks()).await?;
         self.catalogue.number_from(first_tick).await?;
         let outwait =
             OptionFuture::from(following.map(|lease| self.leadership.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         let usual_wait = sleep(USUAL_WAIT);
-        let settle =
-            future::try_join(self.settle_all(retired, is_intact), self.until_tick(first_tick));
+        let settle = async {
+            let read = self.settle_all(retired, is_intact);
+            future::try_join(read, self.until_tick(first_tick)).await?;
+            // An intact catalogue was in service with the doubts that it has.
+            if !is_intact {
+                self.until_doubts_are_saved(save_usage).await;
+            }
+            Ok(())
+        };
+        let settle = async {
+            tokio::select! {
+                settled = Box::pin(settle) => settled,
+                deposed = self.lead_if_held_up(lease) => Err(deposed),
+            }
+        };
         match future::try_select(pin!(outwait), pin!(settle))
             .await
             .map_err(|it| it.factor_first().0)?
         {
-            Either::Left((_, settle)) => settle.await.map(drop),
+            Either::Left((_, settle)) => settle.await,
             Either::Right((_, outwait)) => tokio::select! {
                 outcome = outwait => outcome.map(drop),
                 () = usual_wait => Ok(()),
@@ -493,14 +506,14 @@ impl Recovery {
 
     /// Once a quorum has shown our first tick, the key's next holder must count from a later one.
     async fn until_tick(&self, tick: Tick) -> Result<(), CatchUpError> {
-        while self.tick_of_a_quorum().await? < tick {
+        while self.time_of_a_quorum().await?.tick < tick {
             tokio::time::sleep(self.profile.slot() / LOOKS_PER_TICK).await;
         }
         Ok(())
     }
 
-    async fn tick_of_a_quorum(&self) -> Result<Tick, CatchUpError> {
-        Ok(self.network.ask_until(Committee::quorum, &Now, ASK_TIMEOUT).await?.tick)
+    async fn time_of_a_quorum(&self) -> Result<Time, CatchUpError> {
+        Ok(self.network.ask_until(Committee::quorum, &Now, ASK_TIMEOUT).await?)
     }
 
     /// Takes over from the gateways that have died.
@@ -535,12 +548,7 @@ impl Survey {
         let floor = self.since.floor();
         let gap = |sector: &SectorInfo| {
             let segments = self.since.held_of(sector.id)?..sector.segments + u32::from(sector.open);
-            (!segments.is_empty()).then_some(Gap {
-                sector: sector.id,
-                segments,
-                floor,
-                horizon: None,
-            })
+            (!segments.is_empty()).then(|| Gap::new(sector.id, segments, floor))
         };
         self.sectors.iter().filter_map(gap).collect()
     }

@@ -5,13 +5,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use archive::{Archive, Floors, Found, OpenSectors, RecoverError};
-use catalogue::{Catalogue, Gap};
+use archive::{Floors, Found, RecoverError};
+use catalogue::{Gap, Statement};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use protocol::SectorId;
+use metadata::names::Name;
+use protocol::{Claim, Place, Receipt, SectorId, Window};
 use tokio::sync::Semaphore;
 
+use super::Recovery;
 use crate::failure::{CatchUpError, Interrupted};
+use crate::statements::read_json;
 
 const GAPS_AT_ONCE: usize = 32;
 /// In all gaps together. Each is held whole in memory.
@@ -24,32 +27,42 @@ pub(super) struct Attempt {
     pub(super) unread: Vec<Range<u32>>,
     /// Whether the sector ended before it was read.
     pub(super) has_ended: bool,
-    /// Whether any of it was given up as lost.
-    pub(super) is_given_up: bool,
-    /// The lost sectors to blame for that: its own, or those in which its entries' pieces may lie.
+    /// The lost sectors of which it gave anything up: its own, or those in which its pieces may lie.
     pub(super) lost: BTreeSet<SectorId>,
+}
+
+struct SegmentRead {
+    /// Why some of its entries may be missing.
+    failure: Option<RecoverError>,
+    /// The lost sectors with pieces of its copies of the usage file.
+    lost: BTreeSet<SectorId>,
 }
 
 /// One attempt at some gaps.
 pub(super) struct ReadBack<'a> {
-    catalogue: &'a Catalogue,
+    owner: &'a Recovery,
     recovery: archive::Recovery,
     segments: Semaphore,
 }
 
 impl<'a> ReadBack<'a> {
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
-    /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up,
-    /// unless it is `spared`.
+    /// of segments are still unread. Only what is lost for good, in one of the `lost_sectors`, is given up.
     pub(crate) async fn run<F: Future<Output = Result<(), CatchUpError>>>(
-        archive: &Archive,
-        open_sectors: OpenSectors,
-        catalogue: &'a Arc<Catalogue>,
-        (lost_sectors, spared): (&[SectorId], BTreeSet<(SectorId, u32)>),
+        owner: &'a Recovery,
         gaps: Vec<Gap>,
         done: impl Fn(Gap, Attempt) -> F,
     ) -> Result<(), CatchUpError> {
-        let in_flight = catalogue.floors().await?;
+        let Recovery { archive, catalogue, leadership, lost_sectors, .. } = owner;
+        if gaps.is_empty() {
+            return Ok(());
+        }
+        // A second copy of a batch changes no answer, so it need not outwait any predecessor.
+        let (leadership, [lease, _]) = (leadership.clone(), catalogue.leases().await?);
+        let open_sectors = Box::new(move || leadership.open_sectors(lease));
+        let spared = Box::pin(owner.spared_segments()).await?;
+        let (in_flight, shared_pieces) =
+            (catalogue.floors().await?, catalogue.shared_in_flight().await?);
         let spills = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest()).min();
         let floors = Floors {
             of_entry: Some(Box::new(move |claim| in_flight.of(claim))),
@@ -63,11 +76,12 @@ impl<'a> ReadBack<'a> {
         };
         let recovery = archive::Recovery::new(archive, lost_sectors, floors)
             .sparing(spared)
+            .sharing(&shared_pieces)
             .closing(gaps.iter().map(|gap| gap.sector))
             .saving_again(open_sectors)
             .skipping(recorded);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
-        let (this, done) = (&Self { catalogue, recovery, segments }, &done);
+        let (this, done) = (&Self { owner, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let attempt = this.read_gap(&gap).await?;
             done(gap, attempt).await
@@ -76,6 +90,7 @@ impl<'a> ReadBack<'a> {
     }
 
     async fn read_gap(&self, gap: &Gap) -> Result<Attempt, Interrupted> {
+        let mut lost = BTreeSet::new();
         let failures = match self.recovery.segments(gap.sector).await {
             Ok(segments) if segments.is_empty() => {
                 return Ok(Attempt { has_ended: true, ..Attempt::default() });
@@ -83,10 +98,14 @@ impl<'a> ReadBack<'a> {
             Ok(segments) => {
                 let wanted = (0..).zip(segments).filter(|(index, _)| gap.segments.contains(index));
                 let reads = wanted.map(|(index, segment)| async move {
-                    let failure = self.read_segment(segment).await?;
-                    Ok::<_, Interrupted>(failure.map(|error| (index..index + 1, error)))
+                    Ok::<_, Interrupted>((index..index + 1, self.read_segment(segment).await?))
                 });
-                future::try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect()
+                let mut failures = Vec::new();
+                for (segments, read) in future::try_join_all(Vec::from_iter(reads)).await? {
+                    failures.extend(read.failure.map(|error| (segments, error)));
+                    lost.extend(read.lost);
+                }
+                failures
             }
             Err(error) => vec![(gap.segments.clone(), unless_general(error)?)],
         };
@@ -106,32 +125,59 @@ impl<'a> ReadBack<'a> {
             tracing::warn!(
                 %sector, %error,
                 "cannot read all the names in a sector, and will try again. If it is lost for \
-                 good, name it in `lost_sectors`, and have its nodes evicted if they are gone"
+                 good, name it in `lost_sectors`, and evict each of its nodes that is gone"
             );
         }
         unread.extend(awaited);
         let unread = unread.into_iter().map(|(segments, _)| segments).collect();
-        let mut lost = self.recovery.lost_sectors_behind(sector);
+        lost.extend(self.recovery.lost_sectors_behind(sector));
         lost.extend(given_up.first().map(|_| sector));
-        Ok(Attempt { unread, has_ended: false, is_given_up: !lost.is_empty(), lost })
+        Ok(Attempt { unread, has_ended: false, lost })
     }
 
-    /// Records a segment's entries, and returns the reason if any may be missing.
-    async fn read_segment(&self, segment: Found) -> Result<Option<RecoverError>, Interrupted> {
-        let _permit = self.segments.acquire().await;
-        let (mut records, mut failures) = (Vec::new(), Vec::new());
+    /// Records a segment's entries.
+    async fn read_segment(&self, segment: Found) -> Result<SegmentRead, Interrupted> {
+        let (_permit, catalogue) = (self.segments.acquire().await, &self.owner.catalogue);
+        let (mut records, mut failures, mut lost) = (Vec::new(), Vec::new(), BTreeSet::new());
         for entry in self.recovery.entries(segment.clone()).await {
             match entry {
-                Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
+                // It is recorded only once its doubts are, since no later attempt would look at it.
+                Ok(copy) if is_usage(&copy.claim) => match Box::pin(self.read_usage(&copy)).await {
+                    Ok(saved) => {
+                        self.owner.take_in(&saved).await?;
+                        records.push(catalogue.record(Arc::new(copy)));
+                    }
+                    Err(error) => match (unless_general(error)?, self.lost_piece_of(&copy.claim)) {
+                        (_, Some(sector)) => _ = lost.insert(sector),
+                        (error, None) => failures.push(error),
+                    },
+                },
+                Ok(receipt) => records.push(catalogue.record(Arc::new(receipt))),
                 Err(error) => failures.push(unless_general(error)?),
             }
         }
         // Another copy may be read only in a later attempt, or by another gateway.
-        let noted = self.catalogue.note_duplicates(segment.seen_batches());
+        let noted = catalogue.note_duplicates(segment.seen_batches());
         future::try_join(future::try_join_all(records), noted).await?;
         // A segment with anything intact in it must not be given up.
-        Ok(failures.into_iter().max_by_key(RecoverError::is_intact))
+        Ok(SegmentRead { failure: failures.into_iter().max_by_key(RecoverError::is_intact), lost })
     }
+
+    async fn read_usage(&self, copy: &Receipt) -> Result<Statement, RecoverError> {
+        let json = read_json(self.owner.archive.reader(), &copy.claim).await?;
+        let malformed = |_| RecoverError::Malformed(copy.claim.record.place.sector);
+        serde_json::from_slice(&json).map_err(malformed)
+    }
+
+    fn lost_piece_of(&self, claim: &Claim) -> Option<SectorId> {
+        let mut places = claim.pieces.iter().map(|piece| &piece.place);
+        let is_lost = |it: &&Place| self.recovery.gives_up(it.sector, it.index..it.index + 1);
+        places.find(is_lost).map(|place| place.sector)
+    }
+}
+
+fn is_usage(claim: &Claim) -> bool {
+    Name::of(&claim.entry.label).bucket == Name::of_usage(Window(0)).bucket
 }
 
 fn unless_general(error: RecoverError) -> Result<RecoverError, Interrupted> {

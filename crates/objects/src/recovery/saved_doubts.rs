@@ -1,27 +1,40 @@
 //! The doubts in the network's copy of the usage file. Once a sector that was given up has ended,
 //! nothing else shows a rebuild with an old usage file, or with none, that it was ever there.
+//!
+//! So a gateway opens only once such a copy is saved, and a copy that cannot be read stays a gap.
 
-use catalogue::SavedStatement;
+use catalogue::{SavedStatement, Statement};
 use daemon::lock;
 use metadata::names::Serial;
 
 use super::Recovery;
-use crate::failure::Failure;
+use crate::failure::{Failure, Interrupted};
 use crate::statements::read_copy;
 
+const UNSAVED: &str = "a sector was given up, and the gateway must save a record of that before it \
+                       answers. That needs live nodes of three operators, with room, and credit for \
+                       the gateway's key. Meanwhile a gateway with `read_only = true` serves reads";
+
 impl Recovery {
-    /// A copy that cannot be read must not keep the gateway from serving.
-    pub(super) async fn take_in_saved_doubts(&self) {
-        let take_in = async {
-            if let Some(copy) = self.catalogue.saved_statement().await?.filter(|it| it.may_be_news)
-            {
-                self.take_in_doubts_of(copy).await?;
-            }
-            Ok::<_, Failure>(())
-        };
-        if let Err(error) = Box::pin(take_in).await {
-            tracing::error!(%error, "cannot read the saved usage, so old doubts may be missing");
+    /// Returns once the network has a copy with every doubt of files. `save` is the job that saves one.
+    pub(super) async fn until_doubts_are_saved(&self, save: impl AsyncFn() -> Result<(), Failure>) {
+        while let Err(error) = Box::pin(self.save_doubts(&save)).await {
+            tracing::error!(%error, "{UNSAVED}");
+            tokio::time::sleep(self.retry_pause()).await;
         }
+    }
+
+    async fn save_doubts(
+        &self,
+        save: impl AsyncFn() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        if !self.catalogue.predates_a_loss(Serial::default()) || !self.has_unsaved_doubts().await? {
+            return Ok(());
+        }
+        self.obstacles.set_other(Some(UNSAVED.into()));
+        self.leadership.lead_while_closed(true);
+        self.leadership.open_sectors_early().await?;
+        save().await
     }
 
     /// Whether a new copy must be saved, because files are in doubt and the last may not say so.
@@ -45,21 +58,24 @@ impl Recovery {
         }
         let saved = read_copy(&self.catalogue, self.archive.reader(), &copy).await?;
         let saved = saved.unwrap_or_default();
+        self.take_in(&saved).await.map_err(|error| Failure::Gateway(error.to_string()))?;
+        *lock(&self.saved_doubt) = Some((copy.version, saved.files_doubted_below));
+        Ok(saved.files_doubted_below)
+    }
+
+    /// Adds a copy's doubts to those of the usage file and of the catalogue.
+    pub(super) async fn take_in(&self, saved: &Statement) -> Result<(), Interrupted> {
         let _editing = self.statements.lock().await;
         let last = self.statements.read().await?;
         let mut next = last.clone();
         next.files_doubted_below = next.files_doubted_below.max(saved.files_doubted_below);
         next.doubted_below = next.doubted_below.max(saved.doubted_below);
-        for (sector, horizon) in saved.given_up {
-            next.given_up.entry(sector).or_insert(horizon);
-            lock(&self.waits).given_up_before.insert(sector);
-        }
+        next.lost_sectors.extend(&saved.lost_sectors);
+        self.catalogue.doubt_files_below(next.files_doubted_below).await?;
+        self.catalogue.doubt_entries_below(next.doubted_below).await?;
         if next != last {
-            self.catalogue.doubt_files_below(next.files_doubted_below).await?;
-            self.catalogue.doubt_entries_below(next.doubted_below).await?;
             self.statements.write(next).await?;
         }
-        *lock(&self.saved_doubt) = Some((copy.version, saved.files_doubted_below));
-        Ok(saved.files_doubted_below)
+        Ok(())
     }
 }

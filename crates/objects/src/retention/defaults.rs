@@ -1,4 +1,5 @@
-//! Locking the files that were saved while an unread sector hid their bucket's default lock.
+//! Locking the files that were saved while an unread sector hid their bucket's default lock. Only
+//! releases up to 0.2.1 saved files in that state.
 
 use std::sync::Arc;
 
@@ -19,12 +20,9 @@ const LASTING_TERM_PARTS: u32 = 8;
 impl Retention {
     /// A file that cannot be locked, as when its tenant lacks the credit, is tried again in the next run.
     pub(crate) async fn apply_default_locks(self: &Arc<Self>) -> Result<(), Failure> {
-        while self.catalogue.incomplete().is_some() {
-            tokio::time::sleep(self.profile.slot()).await;
-        }
         let Some(from) = self.catalogue.unlocked_from().await? else { return Ok(()) };
         let (mut after, mut outcome) = (from.just_before(), Ok(()));
-        // A write that is in flight now may have been prepared before the gap closed.
+        // A write that is in flight now may be one of theirs.
         let bound = self.catalogue.serial_above_earlier_writes().await?;
         let bound = *self.defaults_known_from.get_or_init(|| bound);
         let is_last_pass = !self.catalogue.any_in_flight_before(bound).await?;

@@ -40,7 +40,7 @@ impl Retention {
             tokio::time::sleep(self.profile.slot() * RESAVE_SLOTS).await;
         }
         let now = self.network.time().await?.window;
-        let plan = Plan { is_whole: self.catalogue.incomplete().is_none(), ..self.plan(now) };
+        let plan = self.plan(now);
         let (mut tombstones, mut changes) = (plan.clone(), plan);
         let (mut outcome, known) = (Ok(()), Ends::default());
         for kind in NeededEntry::ALL {
@@ -98,11 +98,11 @@ impl Retention {
         Ok(())
     }
 
-    /// While the catalogue has a gap, any sector may hold a piece of a file that it does not list, or
+    /// While the gateway is closed, any sector may hold a piece of a file that it does not list, or
     /// the deletion of one. So none is left to end. That takes a question about every sector, and is
     /// done seldom.
     pub(crate) async fn keep_unread_files(&self) -> Result<(), Failure> {
-        if !self.leadership.is_leader() || self.catalogue.incomplete().is_none() {
+        if !self.leadership.leads_while_closed() {
             return Ok(());
         }
         let now = self.network.time().await?.window;
@@ -111,9 +111,12 @@ impl Retention {
         }
         let mut plan = self.plan(now);
         let found = self.find_sectors(&mut plan).await;
-        plan.is_whole = found.is_ok();
+        // Recording the plan can raise doubts, for which a short outage is no reason.
+        plan.is_whole = found.is_ok() && self.recovery.began_before(now);
         found.and(self.carry_out([&plan, &plan], true, now).await)?;
-        *lock(&self.next_look_at_sectors) = self.schedule.next_look(now);
+        if plan.is_whole {
+            *lock(&self.next_look_at_sectors) = self.schedule.next_look(now);
+        }
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Keeping sectors on the ledger, whatever becomes of the charges for them.
 //!
-//! A renewal is charged by saving an entry, which needs room on the nodes and a complete catalogue.
-//! Renewing a sector needs neither. So these jobs charge nobody, save nothing, and wait for no job
+//! A renewal is charged by saving an entry, which needs room on the nodes.
+//! Renewing a sector does not. So these jobs charge nobody, save nothing, and wait for no job
 //! that does.
 
 use catalogue::{Due, Term};
@@ -38,14 +38,12 @@ impl Retention {
         outcome
     }
 
-    /// Goes on with the catalogue's one [review](catalogue::Catalogue::review). While there is a gap,
-    /// older versions may still be recorded, and another job keeps every sector.
+    /// Goes on with the catalogue's one [review](catalogue::Catalogue::review).
     pub(crate) async fn review_files(&self) -> Result<(), Failure> {
         let (mut after, mut outcome) = (self.catalogue.reviewed_through().await?, Ok(()));
         let doubted_before =
             self.catalogue.with_doubts(self.statements.read().await?).await?.doubted_before;
         while self.leadership.is_leader()
-            && self.catalogue.incomplete().is_none()
             && let Some(page) = self.catalogue.review(after, doubted_before).await?
         {
             for version in page.healed {

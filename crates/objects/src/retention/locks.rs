@@ -54,14 +54,9 @@ impl Retention {
         if self.catalogue.is_being_retagged(name, lock_slot(file)).await? {
             return Err(Failure::Contended);
         }
-        let incomplete = self.catalogue.incomplete();
         let version = self.reads.version(name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
         let price = version.metadata.rent.ok_or(Failure::NoSuchKey)?.renewal_price;
         let (replaces, old) = self.catalogue.lock_record(&version).await?;
-        // An unread sector may hold a stricter lock, which this would replace.
-        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(replaces)) {
-            return Err(Failure::Incomplete);
-        }
         // A retention that came before a late default would otherwise take its place.
         let owed = Box::pin(self.owed_default(file, &version.claim)).await?;
         let owed = owed.filter(|_| change(old.lock).is_ok_and(|it| it.retention.is_some()));

@@ -55,9 +55,9 @@ pub struct Retention {
     reads: Arc<Reads>,
     accounts: Arc<Accounts>,
     writes: Arc<Writes>,
-    /// When all sectors are next to be looked at, while the catalogue has a gap.
+    /// When all sectors are next to be looked at, while the gateway is closed.
     next_look_at_sectors: Mutex<Window>,
-    /// No write from this serial on was begun while the catalogue had a gap.
+    /// No write from this serial on was begun by an earlier release.
     defaults_known_from: OnceLock<Serial>,
     /// The tenants as they were when their new credit was last looked for.
     last_tenants: Mutex<Arc<Tenants>>,

@@ -152,7 +152,7 @@ impl Retention {
         for has_lapsed in [false, true] {
             let files = self.catalogue.due_after(bucket.clone(), has_lapsed, overdue_by, None);
             if !files.await?.is_empty() {
-                // A renewal that is in flight, or a gap, can hold up the charge.
+                // A renewal that is in flight can hold up the charge.
                 let kept = Box::pin(self.keep_bucket(bucket.clone(), now)).await;
                 return kept.and(Box::pin(self.renew_or_lapse(bucket, now)).await);
             }
@@ -201,14 +201,14 @@ impl Retention {
         let Err(failure) = self.renew_bucket(&bucket, now).await else { return Ok(()) };
         self.begin_grace(&bucket, now, &failure).await?;
         match failure {
-            Failure::TooLittleCredit | Failure::Contended | Failure::Incomplete => Ok(()),
+            Failure::TooLittleCredit | Failure::Contended => Ok(()),
             failure => Err(failure),
         }
     }
 
-    /// Whether a bucket has renewal on, or a sector that has not been read may have switched it on.
+    /// Whether a bucket has renewal on.
     pub(super) async fn is_renewed(&self, bucket: &Bucket) -> Result<bool, Failure> {
-        Ok(self.catalogue.incomplete().is_some() || !self.reads.settings(bucket).await?.renewal_off)
+        Ok(!self.reads.settings(bucket).await?.renewal_off)
     }
 
     /// Renews as many of the files that are due as the tenant can pay for, and fails if any is left.
@@ -235,7 +235,6 @@ impl Retention {
                 Reservation::NothingDue => return outcome,
                 Reservation::TooLittleCredit => return outcome.and(Err(Failure::TooLittleCredit)),
                 Reservation::Contended => return Err(Failure::Contended),
-                Reservation::Incomplete => return Err(Failure::Incomplete),
             }
         }
     }

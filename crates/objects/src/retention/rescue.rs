@@ -94,6 +94,9 @@ impl Rescue {
             return Ok(());
         }
         notes.scan(&retention.catalogue).await?;
+        if !notes.casualties.is_empty() {
+            retention.leadership.open_sectors_early().await?;
+        }
 
         let now = retention.network.time().await?.window;
         let health = HealthChecker::new(retention.archive.reader().clone(), ASK_TIMEOUT);
@@ -322,7 +325,7 @@ mod tests {
     async fn an_old_entry_that_a_rebuild_reads_late_is_rescued_too() {
         let folder = tempfile::tempdir().unwrap();
         let catalogue = Catalogue::open(file_in(&folder)).await.unwrap();
-        let gap = Gap { sector: SectorId(0), segments: 0..1, floor: SectorId(0), horizon: None };
+        let gap = Gap::new(SectorId(0), 0..1, SectorId(0));
         catalogue.add_gaps(std::slice::from_ref(&gap)).await.unwrap();
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();
@@ -341,7 +344,7 @@ mod tests {
     async fn so_is_one_that_is_read_while_its_gap_stays_as_it_was() {
         let folder = tempfile::tempdir().unwrap();
         let catalogue = Catalogue::open(file_in(&folder)).await.unwrap();
-        let gap = Gap { sector: SectorId(0), segments: 0..1, floor: SectorId(0), horizon: None };
+        let gap = Gap::new(SectorId(0), 0..1, SectorId(0));
         catalogue.add_gaps(&[gap]).await.unwrap();
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();

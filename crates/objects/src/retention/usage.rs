@@ -14,16 +14,16 @@ impl Retention {
     /// doubt has no entry, so a new one needs a new copy at once.
     pub(crate) async fn refresh_usage(self: &Arc<Self>) -> Result<(), Failure> {
         let last = self.catalogue.saved_statement().await?.map(|it| it.window).unwrap_or_default();
-        if self.catalogue.incomplete().is_some()
-            || (!self.recovery.has_unsaved_doubts().await?
-                && last.after(self.profile.term_windows) > self.resave_horizon().await?)
+        let has_unsaved_doubts = self.recovery.has_unsaved_doubts().await?;
+        if !has_unsaved_doubts
+            && last.after(self.profile.term_windows) > self.resave_horizon().await?
         {
             return Ok(());
         }
         let name = Name::of_usage(self.network.time().await?.window);
         self.accounts.save_usage().await?;
         let statement = self.catalogue.with_doubts(self.statements.read().await?).await?;
-        if !statement.has_charges() || !self.leadership.is_leader() {
+        if !(has_unsaved_doubts || statement.has_charges()) || !self.leadership.is_leader() {
             return Ok(());
         }
         let json = serde_json::to_vec(&statement).map_err(|it| Failure::Gateway(it.to_string()))?;

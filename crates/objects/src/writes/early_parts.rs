@@ -119,7 +119,8 @@ impl Writes {
             return Ok(writer.finish()?);
         }
         let receipt = self.catalogue.receipt_unless_ended(claim).await?.ok_or(Failure::Damaged)?;
-        if let Some(draft) = self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
+        if let Some(draft) = self.reusable(&receipt).await.and_then(|(_, mut drafts)| drafts.pop())
+        {
             return Ok(draft);
         }
         // The part is not being proved, or its sectors would not last the file's term.

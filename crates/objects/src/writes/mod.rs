@@ -22,10 +22,10 @@ use catalogue::{
 use fair::Permit;
 use futures::TryStreamExt;
 use metadata::lock::Lock;
-use metadata::names::{Bucket, Name, Serial};
+use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
-use protocol::{Credits, DeletionId, Label, Receipt, SectorId, Sha256, Window};
+use protocol::{Credits, DeletionId, Label, Receipt, Sha256, Window};
 use tenants::{Authority, Roster};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -43,7 +43,6 @@ use self::spool::{Sender, Spool};
 pub use self::spool::{Staged, Staging};
 use crate::accounts::Accounts;
 use crate::context::{Handles, Options};
-use crate::deleted_buckets::DeletedBuckets;
 use crate::failure::Failure;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
@@ -201,7 +200,6 @@ pub struct Writes {
     part_backlog: PartBacklog,
     spool: Spool,
     upload_notes: UploadNotes,
-    deleted_buckets: DeletedBuckets,
     is_read_only: bool,
 }
 
@@ -231,10 +229,6 @@ impl Writes {
             part_backlog: PartBacklog::new(busy_bytes),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             upload_notes: UploadNotes::under(&options.shared_dir),
-            deleted_buckets: DeletedBuckets::beside(
-                &options.tenants_file,
-                handles.network.key().public(),
-            ),
             is_read_only: options.read_only,
         })
     }
@@ -283,10 +277,9 @@ impl Writes {
     async fn prepare(&self, write: &mut Write, authority: &Authority) -> Result<Premises, Failure> {
         let mut premises = Premises::default();
         let Kind::File(file) = &mut write.kind else { return Ok(premises) };
-        self.check_not_deleted_unread(&write.name.bucket).await?;
         // Only a key that could remove the default may give a file less.
         if file.lock.retention.is_none() || authority.limited_key().is_some() {
-            let lock = self.reads.bucket_lock(&write.name.bucket, true).await?.unwrap_or_default();
+            let lock = self.reads.bucket_lock(&write.name.bucket).await?.unwrap_or_default();
             let default =
                 Lock { retention: None, ..file.lock }.with_default(lock.default, now_ms());
             if default.covers(&file.lock) {
@@ -302,18 +295,6 @@ impl Writes {
         Ok(premises)
     }
 
-    /// Fails if an unread sector may hold the bucket's deletion, which a file would undo.
-    async fn check_not_deleted_unread(&self, bucket: &Bucket) -> Result<(), Failure> {
-        if let Some(incomplete) = self.catalogue.incomplete()
-            && let Some(deletion) = self.deleted_buckets.latest(bucket).await?
-            && incomplete.may_supersede(deletion)
-            && !self.catalogue.was_in_use_after(bucket, deletion).await?
-        {
-            return Err(Failure::Incomplete);
-        }
-        Ok(())
-    }
-
     async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
         let asked_lock = write.kind.file().map(|file| file.lock).unwrap_or_default();
         let mut premises = Box::pin(self.prepare(&mut write, &authority)).await?;
@@ -323,7 +304,6 @@ impl Writes {
         let mut unheard =
             self.in_flight.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
         if !matches!(condition, None | Some(Condition::Lock(_) | Condition::Unencrypted)) {
-            self.reads.check_current(&name).await?;
             // The condition is not to be judged against a file whose term is over.
             Box::pin(self.reads.version(&name, None)).await?;
         }
@@ -341,13 +321,14 @@ impl Writes {
             }
             Content::Staged(_) | Content::None | Content::DeletionId(_) => None,
         };
-        // An unread sector may hold a key that seems absent, so its tombstone is never needless.
-        let is_complete = self.catalogue.incomplete().is_none();
+        let (source, reused) = reused.unzip();
         let upload = kind.ended_upload();
-        let floor = match (&reused, upload) {
-            (Some(_), _) => SectorId(0),
-            (None, None) => self.recovery.floor(),
-            (None, Some(upload)) => {
+        let floor = match upload {
+            None => self.recovery.floor(),
+            Some(upload) if self.catalogue.predates_a_loss(upload) => {
+                return Err(Failure::NoSuchUpload);
+            }
+            Some(upload) => {
                 let plan = self.catalogue.upload(&name, upload).await?;
                 plan.map(|plan| plan.floor).unwrap_or_default()
             }
@@ -376,7 +357,7 @@ impl Writes {
             unheard: unheard.map(|(version, _)| version),
             upload,
             part: kind.part(),
-            deletes_file: kind == Kind::Deletion && !name.key.is_empty() && is_complete,
+            deletes_file: kind == Kind::Deletion && !name.key.is_empty(),
             adds_file: kind.file().is_some(),
             is_encrypted: kind.file().is_some_and(|file| !file.encryption.is_empty()),
             deletes_bucket: kind == Kind::Deletion && name.key.is_empty(),
@@ -386,6 +367,7 @@ impl Writes {
             advance: kind.part().map_or(Credits::ZERO, |part| self.accounts.part_price(&part)),
             credit,
             floor,
+            source,
             name,
             fingerprint,
             condition,
@@ -479,7 +461,7 @@ impl Writes {
 
     async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
         let Priced { intent, authority, kind, mut content, reused, set_aside, place, .. } = write;
-        let Intent { name, charge, upload, part, deletes_bucket, .. } = intent;
+        let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
         let saved_ms = now_ms();
         let mut queued = content.take_place();
@@ -501,9 +483,6 @@ impl Writes {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
             };
-            if deletes_bucket {
-                self.deleted_buckets.note(&name.bucket, version).await?;
-            }
             // This is after the write has its serial, and the last point at which it can be refused.
             self.accounts.check_authority(&authority)?;
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));

@@ -139,11 +139,6 @@ impl Writes {
         body
     }
 
-    /// Whether a sector that has not been read may hold this upload's completion.
-    pub fn may_be_completed_unseen(&self, upload: Serial) -> bool {
-        self.catalogue.incomplete().is_some_and(|incomplete| incomplete.may_supersede(upload))
-    }
-
     /// An abort is saved on the network, so that no old disk can undo it. It takes its turn as a
     /// completion does, so exactly one of the two wins.
     pub async fn abort_upload(
@@ -152,9 +147,6 @@ impl Writes {
         upload: Serial,
         authority: &Authority,
     ) -> Result<(), Failure> {
-        if self.may_be_completed_unseen(upload) {
-            return Err(Failure::Incomplete);
-        }
         let write = Write::bare(Name::of_abort(tenant, upload), Kind::Abort(upload));
         match self.write(write, authority).await?.outcome().await {
             Some(Err(Failure::Contended)) => Err(Failure::BeingCompleted),

@@ -9,13 +9,16 @@ use client::health::{Footprint, HealthChecker, HealthError};
 use futures::{Stream, TryStreamExt};
 use metadata::names::{Name, Serial};
 use metadata::{PartId, now_ms};
-use protocol::Receipt;
+use protocol::{Claim, Receipt};
 use tenants::Authority;
 use tokio::time::timeout;
 
 use super::Writes;
 use super::spool::Staged;
 use crate::failure::Failure;
+
+/// A saved version, and its pieces for a new one to share.
+type Shared = (Serial, Vec<Draft>);
 
 /// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
 const RECENT_MS: i64 = 3600 * 1000;
@@ -29,9 +32,14 @@ impl Writes {
     /// A saved file's pieces, for a new version to share, unless the ledger shows that they are not
     /// kept. This is the test by which `put` decides to send a file again. If the whole network
     /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
-    pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
-        let drafts = self.archive.reuse(receipt).await?;
-        (!self.is_shown_lost(receipt).await).then_some(drafts)
+    pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Shared> {
+        let Claim { entry, pieces, .. } = &receipt.claim;
+        if pieces.iter().any(|piece| self.recovery.is_given_up(piece.place.sector)) {
+            return None;
+        }
+        let shared =
+            (Serial(entry.label.version.cast_signed()), self.archive.reuse(receipt).await?);
+        (!self.is_shown_lost(receipt).await).then_some(shared)
     }
 
     /// Whether the ledger shows that some piece of a saved file is not kept.
@@ -47,7 +55,7 @@ impl Writes {
         name: &Name,
         bodies: &[Staged],
         premises: &mut Premises,
-    ) -> Option<Vec<Draft>> {
+    ) -> Option<Shared> {
         let newest = self.catalogue.version(name, None).await.ok()?;
         let seen = newest.as_ref().map(|it| it.id).unwrap_or_default();
         let drafts = self.saved_already(newest, bodies).await;
@@ -59,11 +67,7 @@ impl Writes {
 
     /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
     /// read back first: a lab that sends a file again because it cannot read it must get new ones.
-    async fn saved_already(
-        &self,
-        newest: Option<Version>,
-        bodies: &[Staged],
-    ) -> Option<Vec<Draft>> {
+    async fn saved_already(&self, newest: Option<Version>, bodies: &[Staged]) -> Option<Shared> {
         let newest = newest.filter(|it| self.is_recent(it))?;
         let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
         if !saved.eq(bodies.iter().map(|body| body.blake3)) {

@@ -84,13 +84,8 @@ impl Writes {
         if self.catalogue.is_being_written(&bucket.key("")).await? {
             return Err(Failure::Contended);
         }
-        let incomplete = self.catalogue.incomplete();
         let entry = self.catalogue.settings(bucket).await?;
         let replaces: Serial = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
-        // A change to outdated settings would make them permanent.
-        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(replaces)) {
-            return Err(Failure::Incomplete);
-        }
         // A deletion that comes after this look replaces the entry, and so fails the condition.
         let exists = self.catalogue.has_bucket(bucket).await?;
         if should_exist && !exists {
@@ -115,10 +110,9 @@ impl Writes {
         let takes_public_name = after.is_public() && !before.holds_public_name;
         if takes_public_name {
             after.holds_public_name = true;
-            match self.reads.public_name(&bucket.name).await? {
-                PublicName::Held(holder, _) if holder != *bucket => return Err(Failure::NameTaken),
-                _ if incomplete.is_some() => return Err(Failure::Incomplete),
-                _ => {}
+            let found = self.reads.public_name(&bucket.name).await?;
+            if matches!(found, PublicName::Held(holder, _) if holder != *bucket) {
+                return Err(Failure::NameTaken);
             }
         }
         let closes = after.closes(&before) || (is_doubted && after == before);

@@ -21,10 +21,8 @@ impl Writes {
         tags: Tags,
         authority: &Authority,
     ) -> Result<Option<PendingWrite>, Failure> {
-        // Other tags could still come from a write in flight, or from a sector that is unread.
-        if self.catalogue.incomplete().is_none()
-            && !self.catalogue.is_being_retagged(&name, file).await?
-        {
+        // Other tags could still come from a write in flight.
+        if !self.catalogue.is_being_retagged(&name, file).await? {
             let version = self.reads.version(&name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
             if version.file().is_some_and(|file| file.tags == tags)
                 && !self.reads.doubts_tags(&version)

@@ -24,7 +24,6 @@ pub(crate) async fn account(
     after: &str,
 ) -> Result<Markup, Failure> {
     let quote = if sees_credit { Some(store.accounts.quote(tenant, &[]).await?) } else { None };
-    store.reads.check_complete()?;
     let mut buckets = store.reads.buckets(tenant.into()).await?;
     buckets.retain(|(name, _)| scope.reaches(name) && **name > *after);
     let last = (buckets.len() > BUCKETS_PER_PAGE).then(|| buckets[BUCKETS_PER_PAGE - 1].0.clone());
@@ -45,7 +44,7 @@ pub(crate) async fn account(
             @if Need::Bill.is_met_by(scope) { a href="#view=statement" { "Statement" } }
             @if Need::Administer.is_met_by(scope) { a href="#view=keys" { "Access keys" } }
         }
-        (super::folder::incomplete_notice(store))
+        (super::folder::partial_notice(store))
         @if let Some(quote) = &quote { (credit(quote)) }
         section #buckets {
             h2 { "Buckets" }

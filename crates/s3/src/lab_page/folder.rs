@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use client::health::{Condition, FileHealth, Footprint, HealthChecker, ReplicaState};
-use daemon::words::{count, date, size};
+use daemon::words::{date, size};
 use futures::{StreamExt, stream};
 use maud::{Markup, html};
 use metadata::names::Bucket;
@@ -48,7 +48,7 @@ pub(crate) async fn folder(
         tokio::join!(checks, timeout_at(deadline, checker.check_network()));
     Ok(html! {
         h1 { (breadcrumbs(scope, &bucket.name, prefix)) }
-        (incomplete_notice(store))
+        (partial_notice(store))
         @if let Ok(Err(problem)) = network { p #unproven .notice.bad { "Warning: " (problem) "." } }
         p #outdated .notice.weak hidden { "These proofs may be out of date. " button.again { "Check again" } }
         section #files {
@@ -73,10 +73,10 @@ pub(crate) async fn folder(
     })
 }
 
-pub(super) fn incomplete_notice(store: &Store) -> Markup {
-    html! { @if let Some(incomplete) = store.reads.incomplete() {
+pub(super) fn partial_notice(store: &Store) -> Markup {
+    html! { @if store.reads.check_whole().is_err() {
         p.notice.bad {
-            "The gateway cannot read " (count(incomplete.sectors, "sector")) " yet, so this page may be incomplete or out of date."
+            "The gateway is in read-only mode, and its catalogue is not whole, so this page may lack files or be out of date."
         }
     } }
 }
