@@ -62,7 +62,7 @@ tests:
       - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples:
-          - { labels: '{instance="ill", alertname="CatalogueIsIncomplete"}', value: 1 }
+          - { labels: '{instance="ill", alertname="GatewayIsClosed"}', value: 1 }
 
   - name: a log that is cut off from its backup or behind a witness raises an alert
     interval: 1m

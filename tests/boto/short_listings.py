@@ -1,4 +1,4 @@
-"""Listings of the bucket `lab`, at a gateway that has an unread sector and allows stale answers."""
+"""Listings of the bucket `lab`, at a gateway that is in read-only mode and has an unread sector."""
 
 import unittest
 
@@ -8,13 +8,13 @@ LISTINGS = ["/", "/lab", "/lab?list-type=2", "/lab?versions="]
 
 
 class ShortListings(unittest.TestCase):
-    def test_a_request_gets_one_only_if_it_asks(self) -> None:
+    def test_no_request_gets_one_although_it_asks_as_earlier_releases_did(self) -> None:
         for path in LISTINGS:
-            for headers, status in [({}, 503), ({"x-lanternvault-unread-sectors": "allow"}, 200)]:
+            for headers in [{}, {"x-lanternvault-unread-sectors": "allow"}]:
                 answer = send("GET", ENDPOINT + path, signed("GET", path, headers))
-                self.assertEqual(answer[0], status, (path, headers))
+                self.assertEqual(answer[0], 503, (path, headers))
 
-    def test_the_command_of_release_0_2_gives_no_name_and_signs_in_the_query(self) -> None:
+    def test_nor_does_a_link_whether_or_not_its_client_gives_a_name(self) -> None:
         url = client().generate_presigned_url("list_objects_v2", {"Bucket": "lab"})
-        self.assertEqual(send("GET", url)[0], 200)
+        self.assertEqual(send("GET", url)[0], 503)
         self.assertEqual(send("GET", url, {"User-Agent": "curl/8"})[0], 503)

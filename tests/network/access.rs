@@ -18,6 +18,7 @@ use crate::damage::three_nodes;
 use crate::endings::renew;
 use crate::gateway_faults::halt_ledger;
 use crate::gateways::{lose_the_catalogue, s3api_at, wait_for_both};
+use crate::rebuilds::until_closed;
 use crate::s3::{boto, config, python};
 
 /// The status of an unsigned GET, or `None` if the gateway is not listening.
@@ -107,7 +108,7 @@ async fn settings_outlast_their_term_and_the_catalogue_in_postgres() {
 #[tokio::test]
 async fn a_rebuild_that_cannot_read_a_closing_does_not_reopen_the_bucket() {
     let rig = three_nodes().start().await;
-    let (gateway, lit_nodes) = (&rig.gateways()[0], rig.nodes());
+    let lit_nodes = rig.nodes();
     s3api_at(&rig, 0, &["create-bucket", "--acl=public-read"]).await.ok();
     let file = rig.save("file", &random_bytes(1000)).await;
     let dark_nodes = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
@@ -119,12 +120,9 @@ async fn a_rebuild_that_cannot_read_a_closing_does_not_reopen_the_bucket() {
     join_all(lit_nodes.iter().map(Process::restart)).await;
     wait_for("the first nodes", async || rig.read_by_receipt(&file).await.is_ok()).await;
 
-    let config = gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() };
-    gateway.write_config(&config);
     rig.restart_gateway(Process::empty_data_dir).await;
-    wait_for("the file", async || rig.read("file").await.is_ok()).await;
+    until_closed(&rig, 0).await;
     assert_eq!(status(&rig, 0, "/lab/file").await, Some(503));
-    rig.wait_for_gateway().await;
     s3api_at(&rig, 0, &["delete-bucket-cors"]).await.fails_with("cannot be read yet");
 
     join_all(dark_nodes.iter().map(Process::restart)).await;

@@ -195,36 +195,29 @@ async fn read_only_mode_refuses_a_catalogue_that_a_gateway_has_only_opened() {
 }
 
 #[tokio::test]
-async fn read_only_mode_serves_a_half_rebuilt_catalogue_only_if_stale_answers_are_allowed() {
+async fn read_only_mode_serves_a_half_rebuilt_catalogue_by_name_but_gives_no_listing() {
     let (rig, bytes) = (four_nodes(false).await, random_bytes(1000));
     let gateway = &rig.gateways()[0];
     let sector = rig.save("file", &bytes).await.claim.record.place.sector;
     gateway.kill().await;
     kill_verifiers_and_restart(&rig, &[]).await;
     gateway.write_config(&gateway::Config { read_only: true, ..gateway.config() });
-    // A rebuild was still waiting for the first of these, and had gone into service without the second.
-    for horizon in [0, i64::MAX] {
-        let sector = sector.0 + 1;
-        let gap =
-            format!("DELETE FROM gaps; INSERT INTO gaps VALUES ({sector}, 0, 1, 0, {horizon})");
-        gateway::run_sql(&config(&rig), &gap).unwrap();
-        gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..config(&rig) });
+    let gap = format!("INSERT INTO gaps VALUES ({}, 0, 1, 0, 0, NULL)", sector.0 + 1);
+    gateway::run_sql(&config(&rig), &gap).unwrap();
+    let assert_is_partial = async || {
         gateway.restart().await;
         let s3 = rig.s3();
-        let is_open = async || match s3.get(BUCKET, "absent").await {
-            Err(error) if error.is_not_found() => panic!("an unread sector may have that key"),
-            answer => answer.is_err_and(|error| error.to_string().contains("cannot be read yet")),
-        };
-        wait_for("the gateway to open", is_open).await;
-        assert_refused(s3.get(BUCKET, "file").await, (503, "ServiceUnavailable"));
-        assert_refused(s3.list(BUCKET, "").await, (503, "ServiceUnavailable"));
-
-        gateway.reconfigure(|it: &mut gateway::Config| it.serve_incomplete_after_s = Some(0)).await;
-        let s3 = rig.s3();
         assert!(first_answer(&s3, "file").await.unwrap() == bytes);
-        assert!(s3.list(BUCKET, "").await.unwrap() == ["file"] && s3.saw_incomplete());
+        assert_refused(s3.get(BUCKET, "absent").await, (503, "ServiceUnavailable"));
+        assert_refused(s3.list(BUCKET, "").await, (503, "ServiceUnavailable"));
         gateway.kill().await;
-    }
+    };
+    assert_is_partial().await;
+
+    // So does a copy whose tally shows that it is torn.
+    gateway::run_sql(&config(&rig), "DELETE FROM gaps; UPDATE tally SET total = ~total").unwrap();
+    fs::remove_file(gateway.data_dir.join("catalogue.seen")).unwrap();
+    assert_is_partial().await;
 }
 
 #[tokio::test]

@@ -95,7 +95,7 @@ async fn put_adds_no_keyless_copy_when_it_cannot_get_the_receipt_or_trust_the_li
     let encrypted = version().await;
     for (request, verdict, why) in [
         ("receipt", Verdict::Answer(500, "InternalError"), "cannot tell if"),
-        ("list-type", Verdict::MarkIncomplete, "is saved with SSE-C"),
+        ("list-type", Verdict::MarkReadOnly, "is saved with SSE-C"),
     ] {
         let judge = |line: &str| if line.contains(request) { verdict } else { Verdict::Carry };
         let put = intercepted(&rig, &["put", "file", url], judge).await;

@@ -462,13 +462,17 @@ async fn a_file_is_not_given_up_while_an_unread_sector_may_hold_another_copy() {
     join_all(old_nodes.iter().map(Process::restart)).await;
     wait_for_end_of_term(&rig, &first).await;
 
-    // This spares the wait for the unread sector.
-    gateway.write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..config(&rig) });
     gateway.restart().await;
-    wait_for("a start with a gap", async || gateway.metric("catalogue_unread_sectors").await > 0.0)
-        .await;
-    let sweeps = r#"job_runs_total{job="terms",outcome="ok"}"#;
-    wait_for("two sweeps", async || gateway.metric(sweeps).await >= 2.0).await;
+    let is_closed = async || {
+        rig.read("file").await.is_err_and(|it| it.to_string().contains("cannot be read yet"))
+    };
+    wait_for("the gateway to close", is_closed).await;
+    rig.wait_for_windows(2).await;
     join_all(new_nodes.iter().map(Process::restart)).await;
-    assert_eq!(first_answer(&rig.s3(), "file").await, Some(bytes));
+    // No gateway ran when its paid time ended, so by name it is in doubt.
+    let version = format!("--version-id={}", first.claim.entry.label.version_id());
+    let get = ["get-object", "--key=file", &version, "out"];
+    rig.wait_for_gateway().await;
+    crate::gateways::s3api_at(&rig, 0, &get).await.ok();
+    assert!(std::fs::read(rig.path("out")).unwrap() == bytes);
 }

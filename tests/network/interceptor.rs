@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::StreamExt;
-use protocol::UNREAD_SECTORS_HEADER;
+use protocol::READ_ONLY_HEADER;
 use rig::{Ran, Rig, binary};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -20,8 +20,8 @@ pub(crate) enum Verdict {
     LoseAnswer,
     /// The same, but the link only falls silent.
     HoldAnswer,
-    /// A success is marked as coming from an incomplete catalogue.
-    MarkIncomplete,
+    /// A success is marked as coming from a gateway in read-only mode.
+    MarkReadOnly,
     /// The link itself answers, with this status and an error of this code.
     Answer(u16, &'static str),
     /// The link itself answers, with this body.
@@ -71,9 +71,9 @@ async fn carry(rig: &Rig, mut lab: TcpStream, judge: impl Fn(&str) -> Verdict) -
                 (0, _) => return Ok(()),
                 (_, Verdict::LoseAnswer) if down.starts_with(SUCCESS) => return Ok(()),
                 (_, Verdict::HoldAnswer) if down.starts_with(SUCCESS) => {}
-                (length, Verdict::MarkIncomplete) if down.starts_with(SUCCESS) => {
+                (length, Verdict::MarkReadOnly) if down.starts_with(SUCCESS) => {
                     let end = down.iter().position(|byte| *byte == b'\n').unwrap() + 1;
-                    let mark = format!("{UNREAD_SECTORS_HEADER}: 1\r\n");
+                    let mark = format!("{READ_ONLY_HEADER}: true\r\n");
                     lab.write_all(&[&down[..end], mark.as_bytes(), &down[end..length]].concat()).await?;
                 }
                 (length, _) => lab.write_all(&down[..length]).await?,

@@ -56,7 +56,7 @@ async fn an_unread_sector_makes_no_answer_stale_and_lets_no_file_end() {
     join_all(dark_nodes.iter().map(Process::kill)).await;
     join_all(lit_nodes.iter().map(Process::restart)).await;
     rig.restart_gateway(Process::empty_data_dir).await;
-    rig.wait_for_gateway().await;
+    crate::rebuilds::until_closed(&rig, 0).await;
 
     let unavailable = (503, "ServiceUnavailable");
     assert_refused(rig.read("overwritten").await, unavailable);
@@ -66,13 +66,8 @@ async fn an_unread_sector_makes_no_answer_stale_and_lets_no_file_end() {
     assert_refused(s3.renewal(BUCKET).await, unavailable);
     let version = format!("--version-id={}", protocol::VersionId(hidden.claim.entry.label.version));
     let get = ["get-object", "--key=overwritten", &version, "old"];
-    let tags = ["get-object-tagging", "--key=overwritten", &version];
-    let (got, tags) = tokio::join!(s3api_at(&rig, 0, &get), s3api_at(&rig, 0, &tags));
-    got.ok();
-    assert_eq!(fs::read(rig.path("old")).unwrap(), old);
-    tags.fails_with("cannot be read yet");
-    wait_for("a save", async || s3.put(BUCKET, "later", new.clone()).await.is_ok()).await;
-    assert_eq!(rig.read("later").await.unwrap(), new);
+    s3api_at(&rig, 0, &get).await.fails_with("cannot be read yet");
+    assert_refused(s3.put(BUCKET, "later", new.clone()).await, unavailable);
 
     wait_until_kept_beyond(&rig, &kept, kept.ends().after(3)).await;
     wait_until_kept_beyond(&rig, &unread, unread.ends()).await;

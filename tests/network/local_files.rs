@@ -363,7 +363,8 @@ async fn audit_takes_back_the_deletion_of_a_version_that_the_gateway_still_lists
     let receipt = fs::read_dir(rig.path(FOLDERS[1])).unwrap().next().unwrap().unwrap().path();
     let (mark, audit) = (receipt.with_extension("deleted"), ["audit", FOLDERS[0], KEEPING]);
     fs::write(&mark, "").unwrap();
-    assert!(!intercepted(&rig, &audit, |_| Verdict::MarkIncomplete).await.succeeded);
+    let ran = intercepted(&rig, &audit, |_| Verdict::MarkReadOnly).await;
+    assert!(ran.stderr.contains("may be out of date"), "{ran:?}");
     assert!(mark.exists(), "a catalogue that may lack the deletion has overruled it");
 
     wait_for("a clean audit", async || rig.cli(audit).await.succeeded).await;
@@ -379,7 +380,7 @@ async fn a_catalogue_that_may_lack_a_deletion_does_not_take_its_mark_away() {
     let mark = receipt.with_extension("deleted");
     fs::write(&mark, "").unwrap();
     for args in [&["get", FOLDERS[0], "out", KEEPING][..], &["receipts", FOLDERS[0], KEEPING]] {
-        let ran = intercepted(&rig, args, |_| Verdict::MarkIncomplete).await;
+        let ran = intercepted(&rig, args, |_| Verdict::MarkReadOnly).await;
         assert!(mark.exists() && ran.stderr.contains("lists it again"), "{ran:?}");
     }
 }
@@ -400,7 +401,7 @@ async fn a_catalogue_that_may_lack_the_last_version_does_not_set_its_receipt_asi
     let show_earlier = |line: &str| match line.contains("receipt=") {
         true => Verdict::Serve(earlier),
         false if line.contains("ends=") => Verdict::Carry,
-        false => Verdict::MarkIncomplete,
+        false => Verdict::MarkReadOnly,
     };
     let get = ["get", FOLDERS[0], "data", KEEPING, "--accept-changes"];
     // With a copy of other bytes, `receipts` cannot make do with the receipt that it has.
@@ -429,7 +430,7 @@ async fn a_catalogue_that_may_lack_a_deletion_brings_back_no_version_that_has_no
             &["receipts", FOLDERS[0], KEEPING, "--accept-changes"],
             &["audit", FOLDERS[0], KEEPING],
         ] {
-            let ran = intercepted(&rig, args, |_| Verdict::MarkIncomplete).await;
+            let ran = intercepted(&rig, args, |_| Verdict::MarkReadOnly).await;
             assert_eq!(kept_names(&rig), before, "{ran:?}");
         }
         fs::remove_file(mark(hidden)).unwrap();
@@ -439,23 +440,21 @@ async fn a_catalogue_that_may_lack_a_deletion_brings_back_no_version_that_has_no
 
     // A version from after the deletion is kept, since this may be the last chance.
     let get = ["get", FOLDERS[0], "copy", KEEPING];
-    assert_names(
-        &intercepted(&rig, &get, |_| Verdict::MarkIncomplete).await,
-        "may have more files",
-    );
+    let ran = intercepted(&rig, &get, |_| Verdict::MarkReadOnly).await;
+    assert!(ran.stderr.contains("may be out of date"), "{ran:?}");
     rig.cli(["get", FOLDERS[1], "out"]).await.ok();
     assert_eq!(read(&rig, "out/gone"), "1");
 }
 
 #[tokio::test]
-async fn put_at_an_incomplete_gateway_fails_only_if_a_restore_might_not_give_its_file() {
+async fn put_at_a_gateway_that_may_be_stale_fails_only_if_a_restore_might_not_give_its_file() {
     let rig = with_saved(&[("notes", "monday")]).await;
     let put = ["put", "data", FOLDERS[0], KEEPING];
     write(&rig, "data/notes", "tuesday");
-    intercepted(&rig, &put, |_| Verdict::MarkIncomplete).await.ok();
+    intercepted(&rig, &put, |_| Verdict::MarkReadOnly).await.ok();
 
     write(&rig, &format!("kept/lab/data/notes.{}.deleted", VersionId(u64::MAX >> 1)), "");
-    assert_names(&intercepted(&rig, &put, |_| Verdict::MarkIncomplete).await, "has recovered");
+    assert_names(&intercepted(&rig, &put, |_| Verdict::MarkReadOnly).await, "has recovered");
     rig.cli(put).await.ok();
 }
 

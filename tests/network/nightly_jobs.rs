@@ -200,12 +200,3 @@ async fn an_audit_that_cannot_open_its_receipts_leaves_no_earlier_report_standin
     let page = fs::read_to_string(rig.path("report.html")).unwrap();
     assert!(!page.contains("All passed") && page.contains("cannot keep receipts"));
 }
-
-#[tokio::test]
-async fn renewing_a_folder_on_the_ledger_fails_if_its_listing_may_lack_files() {
-    let rig = three_nodes().start().await;
-    rig.save("file", &random_bytes(10)).await;
-    let renew = ["renew", "s3://lab", "--days=1"];
-    intercepted(&rig, &renew, |_| Verdict::MarkIncomplete).await.fails_with("catalogue");
-    rig.cli(renew).await.ok();
-}

@@ -29,7 +29,6 @@ use crate::audit::{AUDIT, put, report};
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 use crate::gateway_faults::{copy_files, halt_ledger, put_and_hang_up};
-use crate::interceptor::{Verdict, intercepted};
 
 const MIB: usize = 1 << 20;
 
@@ -308,46 +307,6 @@ async fn wait_sealed_does_not_believe_an_old_catalogue_that_a_deleted_file_is_st
     };
     let said = wait_sealed_despite(delete_and_forget).await;
     assert!(said.contains("its answers may be out of date"), "{said}");
-}
-
-#[tokio::test]
-async fn wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_file_is_still_there() {
-    let delete_in_the_dark = async |rig: &Rig| {
-        let (s3, lit) = (rig.s3(), rig.nodes());
-        wait_for("a seal", async || s3.sealed_receipt(BUCKET, "new").await.is_ok()).await;
-        let dark = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
-        join_all(lit.iter().map(Process::kill)).await;
-        join_all(dark.iter().map(Process::restart)).await;
-        wait_for("a deletion", async || s3.delete(BUCKET, "old").await.is_ok()).await;
-        join_all(dark.iter().map(Process::kill)).await;
-        join_all(lit.iter().map(Process::restart)).await;
-        rig.restart_gateway(|gateway| {
-            gateway.empty_data_dir();
-            let serve_incomplete_after_s = Some(0);
-            gateway.write_config(&gateway::Config { serve_incomplete_after_s, ..gateway.config() });
-        })
-        .await;
-        let has_both = async || s3.list(BUCKET, "").await.is_ok_and(|keys| keys == ["new", "old"]);
-        wait_for("the deleted file to be listed", has_both).await;
-        // Until then `put` rightly fails for the outage, before it has looked at the catalogue.
-        let have_recovered = async || {
-            let nodes = rig.status().await.nodes;
-            lit.iter().all(|node| nodes.iter().any(|it| it.id == node.id && !it.is_troubled()))
-        };
-        wait_for("the first nodes to pass again", have_recovered).await;
-    };
-    let said = wait_sealed_despite(delete_in_the_dark).await;
-    assert!(said.contains("its answers may be out of date"), "{said}");
-}
-
-/// More sectors may have become unreadable meanwhile, and one of those may hold a deletion.
-#[tokio::test]
-async fn wait_sealed_does_not_believe_a_catalogue_that_was_incomplete_from_the_start() {
-    let rig = three_nodes().start().await;
-    put(&rig, "file").await;
-    let args = ["put", "file", "s3://lab/", "--wait-sealed"];
-    let ran = intercepted(&rig, &args, |_| Verdict::MarkIncomplete).await;
-    ran.fails_with("its answers may be out of date");
 }
 
 /// Unless the page has been written back meanwhile, such an edit changes none of the file's times.

@@ -69,7 +69,6 @@ async fn rebuild(rig: &Rig, files: &[(String, Bytes)]) -> Vec<Receipt> {
         client::verify_with_data(&receipt, &network, &bytes[..]).unwrap();
         receipts.push(receipt);
     }
-    assert!(!s3.saw_incomplete());
     receipts
 }
 

@@ -6,17 +6,16 @@ use std::os::unix::fs::FileExt;
 use bytes::Bytes;
 use futures::future::join_all;
 use protocol::calls::question::Now;
-use protocol::{Committee, Profile, Receipt, UNREAD_SECTORS_HEADER};
+use protocol::{Committee, Profile, Receipt};
 use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
 };
 
 use crate::damage::three_nodes;
-use crate::gateways::{first_answer, restart_without_the_catalogue, s3api_at, wait_for_both};
+use crate::gateways::{first_answer, restart_without_the_catalogue, s3api_at};
 use crate::s3::{assert_refused, usage};
 
 const UNREAD_SECTORS: &str = "catalogue_unread_sectors";
-const INCOMPLETE: &str = "files may be missing or out of date";
 
 async fn first_listing(rig: &Rig, gateway: usize) -> Vec<String> {
     let s3 = rig.s3_at(gateway);
@@ -27,35 +26,29 @@ async fn save_eventually(rig: &Rig, key: &str, bytes: &Bytes) {
     wait_for("a save", async || rig.s3().put(BUCKET, key, bytes.clone()).await.is_ok()).await;
 }
 
-async fn is_marked(rig: &Rig, gateway: usize, key: &str) -> bool {
-    let head = s3api_at(rig, gateway, &["head-object", "--debug", "--key", key]).await;
-    assert!(head.succeeded, "{}", head.stderr);
-    head.stderr.contains(UNREAD_SECTORS_HEADER)
+/// Waits until a gateway refuses a request because it cannot read some sector.
+pub(crate) async fn until_closed(rig: &Rig, gateway: usize) {
+    let s3 = rig.s3_at(gateway);
+    wait_for("the gateway to say why it is closed", async || {
+        let refusal = s3.list(BUCKET, "").await.expect_err("it answers without a sector");
+        refusal.to_string().contains("cannot be read yet")
+    })
+    .await;
+    assert!(rig.gateways()[gateway].metric(UNREAD_SECTORS).await > 0.0);
 }
 
-/// From their next start, the gateways serve what they know once a repair would have begun.
-fn allow_stale_answers(rig: &Rig) {
-    let profile = rig.profile();
-    let wait = profile.window() * profile.repair_after + profile.grace();
-    for gateway in rig.gateways() {
-        let serve_incomplete_after_s = Some(wait.as_secs() as u32);
-        gateway.write_config(&gateway::Config { serve_incomplete_after_s, ..gateway.config() });
-    }
-}
-
-async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgres: bool) {
+async fn a_dark_sector_keeps_the_gateways_closed_until_it_returns(postgres: bool) {
     let rig = Setup { gateways: 2, postgres, ..three_nodes() }.start().await;
-    allow_stale_answers(&rig);
-    let [old, dark, new] = [1000, 2000, 3000].map(random_bytes);
+    let [old, dark] = [1000, 2000].map(random_bytes);
     let (s3, gateways, lit_nodes) = (rig.s3(), rig.gateways(), rig.nodes());
     let kept = rig.save("kept", &old).await;
-    for key in ["deleted", "overwritten", "rewritten"] {
+    for key in ["deleted", "overwritten"] {
         rig.save(key, &old).await;
     }
     let dark_nodes = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
     join_all(lit_nodes.iter().map(Process::kill)).await;
     join_all(dark_nodes.iter().map(Process::restart)).await;
-    for key in ["overwritten", "rewritten", "unseen", "unseen and deleted"] {
+    for key in ["overwritten", "unseen"] {
         save_eventually(&rig, key, &dark).await;
     }
     wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
@@ -73,61 +66,38 @@ async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgre
     join_all(gateways.iter().chain(&lit_nodes).map(Process::kill)).await;
     join_all(gateways.iter().map(Process::restart)).await;
     for at in [0, 1] {
-        assert_eq!(first_listing(&rig, at).await, ["deleted", "kept", "overwritten", "rewritten"]);
-        assert!(is_marked(&rig, at, "overwritten").await);
-        assert!(gateways[at].metric(UNREAD_SECTORS).await > 0.0);
-        assert_refused(rig.s3_at(at).get(BUCKET, "unseen").await, (503, "ServiceUnavailable"));
-        assert_refused(rig.s3_at(at).list("other", "").await, (503, "ServiceUnavailable"));
+        until_closed(&rig, at).await;
+        let (s3, unavailable) = (rig.s3_at(at), (503, "ServiceUnavailable"));
+        for key in ["kept", "deleted", "unseen"] {
+            assert_refused(s3.get(BUCKET, key).await, unavailable);
+        }
+        assert_refused(s3.put(BUCKET, "new", old.clone()).await, unavailable);
+        assert!(!s3.is_ready().await);
     }
-    join_all(lit_nodes.iter().map(Process::restart)).await;
-    assert_eq!(first_answer(&rig.s3_at(1), "kept").await.unwrap(), old);
-
-    let listed = rig.cli(["ls", "s3://lab"]).await;
-    assert!(listed.succeeded && listed.stderr.contains(INCOMPLETE), "{listed:?}");
-    wait_for_both(&rig).await;
-    for command in ["audit", "renew"] {
-        rig.cli([command, "s3://lab/overwritten"]).await.fails_with(INCOMPLETE);
-    }
-    save_eventually(&rig, "folder/file", &old).await;
-    rig.cli(["get", "s3://lab/folder", "out"]).await.fails_with("may have more files");
-    assert!(fs::read(rig.path("out/file")).unwrap() == old);
-    rig.cli(["get", "s3://lab/folder/file", "alone"]).await.ok();
-    rig.cli(["rm", "-r", "s3://lab/folder"]).await.fails_with("may have more files");
-    save_eventually(&rig, "rewritten", &new).await;
-    wait_for("a deletion", async || s3.delete(BUCKET, "unseen and deleted").await.is_ok()).await;
-    assert_refused(rig.read("unseen and deleted").await, (404, "NoSuchKey"));
-    let unsure: [&[&str]; 3] = [
-        &["put-object", "--key=unseen", "--if-none-match=*"],
-        &["delete-object", "--key=overwritten", "--if-match-size=1000"],
-        &["copy-object", "--key=copy", "--copy-source=lab/overwritten"],
-    ];
-    for refusal in join_all(unsure.map(|write| s3api_at(&rig, 1, write))).await {
-        refusal.fails_with("cannot be read yet");
-    }
-    let sure = ["put-object", "--key=rewritten", "--if-none-match=*"];
-    s3api_at(&rig, 1, &sure).await.fails_with("PreconditionFailed");
 
     join_all(dark_nodes.iter().map(Process::restart)).await;
     for at in [0, 1] {
-        wait_for("the merge", async || gateways[at].metric(UNREAD_SECTORS).await == 0.0).await;
-        assert_eq!(first_listing(&rig, at).await, ["kept", "overwritten", "rewritten", "unseen"]);
-        for (key, bytes) in [("overwritten", &dark), ("rewritten", &new), ("unseen", &dark)] {
+        assert_eq!(first_listing(&rig, at).await, ["kept", "overwritten", "unseen"]);
+        assert_eq!(gateways[at].metric(UNREAD_SECTORS).await, 0.0);
+    }
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    for at in [0, 1] {
+        for (key, bytes) in [("kept", &old), ("overwritten", &dark), ("unseen", &dark)] {
             assert_eq!(first_answer(&rig.s3_at(at), key).await.unwrap(), bytes, "{key}");
         }
         assert_refused(rig.s3_at(at).get(BUCKET, "deleted").await, (404, "NoSuchKey"));
-        assert!(!is_marked(&rig, at, "overwritten").await);
     }
-    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (10, 16_000));
+    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (5, 7000));
 }
 
 #[tokio::test]
-async fn a_dark_sector_hides_no_other_file_and_is_merged_into_sqlite() {
-    a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(false).await;
+async fn a_dark_sector_keeps_the_gateways_closed_until_it_is_read_into_sqlite() {
+    a_dark_sector_keeps_the_gateways_closed_until_it_returns(false).await;
 }
 
 #[tokio::test]
-async fn a_dark_sector_hides_no_other_file_and_is_merged_into_postgres() {
-    a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(true).await;
+async fn a_dark_sector_keeps_the_gateways_closed_until_it_is_read_into_postgres() {
+    a_dark_sector_keeps_the_gateways_closed_until_it_returns(true).await;
 }
 
 /// Saves a file, and then overwrites with noise what that added to each node's data file.
@@ -152,27 +122,31 @@ async fn save_and_destroy(rig: &Rig, key: &str) -> Receipt {
 #[tokio::test]
 async fn a_lost_segment_hides_no_other_name_in_its_sector_and_can_be_written_off() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
-    allow_stale_answers(&rig);
     let names = Vec::from_iter((0..4).map(|number| format!("kept {number}")));
-    let mut sectors = Vec::new();
+    let (mut sectors, mut versions) = (Vec::new(), Vec::new());
     for key in &names {
-        sectors.push(rig.save(key, &bytes).await.claim.record.place.sector);
+        let claim = rig.save(key, &bytes).await.claim;
+        sectors.push(claim.record.place.sector);
+        versions.push(claim.entry.label.version_id());
     }
     let lost = save_and_destroy(&rig, "lost").await.claim.record.place.sector;
     assert!(sectors.contains(&lost), "the lost file should have a neighbour");
 
     rig.restart_gateway(Process::empty_data_dir).await;
-    assert_eq!(first_listing(&rig, 0).await, names);
-    assert_refused(rig.read("lost").await, (503, "ServiceUnavailable"));
+    until_closed(&rig, 0).await;
 
     let gateway = &rig.gateways()[0];
     gateway.write_config(&gateway::Config { lost_sectors: vec![lost], ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
     assert_eq!(first_answer(&rig.s3(), "lost").await, None);
-    for key in &names {
+    for (key, version) in names.iter().zip(versions) {
+        assert_refused(rig.read(key).await, (503, "ServiceUnavailable"));
+        let source = format!("--copy-source=lab/{key}?versionId={version}");
+        let confirm = ["copy-object", "--key", key, &source];
+        wait_for("a copy", async || s3api_at(&rig, 0, &confirm).await.succeeded).await;
         assert_eq!(first_answer(&rig.s3(), key).await.unwrap(), bytes);
     }
-    assert!(!is_marked(&rig, 0, &names[0]).await);
+    assert_eq!(first_listing(&rig, 0).await, names);
 }
 
 #[tokio::test]
@@ -180,8 +154,6 @@ async fn after_a_start_with_a_gap_a_lost_catalogue_gives_out_no_serial_again() {
     let rig = three_nodes().start().await;
     let (gateway, nodes) = (&rig.gateways()[0], rig.nodes());
     rig.save("first", &random_bytes(100)).await;
-    gateway
-        .write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() });
     join_all(nodes.iter().map(Process::kill)).await;
     rig.restart_gateway(Process::empty_data_dir).await;
     wait_for("a start with a gap", async || gateway.metric(UNREAD_SECTORS).await > 0.0).await;
@@ -219,24 +191,33 @@ async fn a_gateway_takes_no_write_in_the_tick_in_which_it_took_the_key() {
     assert!(tick().await > fresh, "it counts from a tick that has yet to come");
 }
 
-/// See `journal/open-headers-while-unread.md`.
 #[tokio::test]
-#[should_panic(expected = "it seems to have no tags")]
-async fn a_read_by_version_counts_the_tags_or_fails_while_a_sector_is_unread() {
+async fn a_read_fails_rather_than_leave_out_tags_or_a_lock_that_are_in_doubt() {
     let rig = three_nodes().start().await;
-    let claim = rig.save("key", &random_bytes(1000)).await.claim;
-    let tagging = "--tagging=TagSet=[{Key=run,Value=17}]";
-    s3api_at(&rig, 0, &["put-object-tagging", "--key=key", tagging]).await.ok();
-    let version = format!("--version-id={}", protocol::VersionId(claim.entry.label.version));
-    let seems_untagged = async || {
-        let head = s3api_at(&rig, 0, &["head-object", "--debug", "--key=key", &version]).await;
-        head.succeeded && !head.stderr.contains("'x-amz-tagging-count'")
-    };
-    assert!(!seems_untagged().await);
-    join_all(rig.nodes().iter().map(Process::kill)).await;
-    let (gateway, sector) = (&rig.gateways()[0], claim.record.place.sector.0);
-    let gap = format!("INSERT INTO gaps VALUES ({sector}, 0, 1, 0, {})", i64::MAX);
-    gateway::run_sql(&gateway.config(), &gap).unwrap();
-    wait_for("the gap", async || gateway.metric(UNREAD_SECTORS).await > 0.0).await;
-    assert!(!seems_untagged().await, "it seems to have no tags");
+    let api = async |words: &[&str]| s3api_at(&rig, 0, words).await;
+    api(&["create-bucket", "--object-lock-enabled-for-bucket"]).await.ok();
+    let tag = ["put-object-tagging", "--key=tagged", "--tagging=TagSet=[{Key=run,Value=17}]"];
+    let hold = ["put-object-legal-hold", "--key=held", "--legal-hold=Status=ON"];
+    for (key, change) in [("tagged", tag), ("held", hold)] {
+        rig.save(key, &random_bytes(1000)).await;
+        api(&change).await.ok();
+    }
+    let doubt_all = "UPDATE head SET doubted_below = serial + 1";
+    gateway::run_sql(&rig.gateways()[0].config(), doubt_all).unwrap();
+    let get_tags = ["get-object-tagging", "--key=tagged"];
+    wait_for("the doubt", async || !api(&get_tags).await.succeeded).await;
+    for (key, change) in [("tagged", tag), ("held", hold)] {
+        assert_refused(rig.read(key).await, (503, "ServiceUnavailable"));
+        api(&change).await.ok();
+        rig.read(key).await.unwrap();
+    }
+}
+
+#[test]
+fn a_configuration_that_asks_for_incomplete_service_is_refused_with_the_way_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("gateway.toml");
+    fs::write(&file, "serve_incomplete_after_s = 0\n").unwrap();
+    let refusal = daemon::read_config::<gateway::Config>(&file).unwrap_err().to_string();
+    assert!(refusal.contains("`serve_incomplete_after_s`") && refusal.contains("Remove the line"));
 }

@@ -416,8 +416,6 @@ async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
     swap(&rig, &EVERYTHING, "latest", "snapshot");
     verifiers.iter().for_each(|it| fs::remove_file(it.file("secrets/nodes.json")).unwrap());
     gateway.empty_data_dir();
-    gateway
-        .write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() });
     let starts = || gateway.log().matches("caught up, and serving").count();
     let before = starts();
     join_all(verifiers.iter().chain([gateway]).map(Process::restart)).await;
@@ -435,7 +433,6 @@ async fn a_catalogue_that_ran_on_a_fork_gives_no_answer_until_it_is_emptied() {
     wait_for("the gateway to refuse its catalogue", refuses).await;
     let listing = tokio::time::timeout(BRIEFLY, rig.s3().list(BUCKET, "")).await;
     assert!(!listing.is_ok_and(|it| it.is_ok()));
-    gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..gateway.config() });
     rig.restart_gateway(Process::empty_data_dir).await;
     assert!(first_answer(&rig.s3(), "file").await == Some(bytes));
 }

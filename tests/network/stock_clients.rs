@@ -23,7 +23,7 @@ const FOLDER: [(&str, usize); 4] =
     [("empty", 0), ("small", 1), ("deep/er/100% ü+&?#.dat", 5000), ("large", 1_300_001)];
 /// Each client has its own way to be told of a root.
 const ROOT_VARIABLES: [&str; 3] = ["AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"];
-const UNREAD: &str = "cannot be read yet";
+const UNREAD: &str = "is not whole";
 /// Three quarters of this are more than the AWS CLI reads at a time.
 const FILE_BYTES: usize = 400_000;
 /// s5cmd uses up two retries within 3 s.
@@ -195,18 +195,16 @@ async fn s5cmd_deletes_nothing_while_the_gateway_is_down() {
     assert_s5cmd_fails_to_sync(&rig, s5cmd_sync(&rig, 0)).await;
 }
 
-/// Its operator allows stale answers, and the local file may be the last copy of one in that sector.
+/// It is in read-only mode, and the local file may be the last copy of one in that sector.
 async fn with_an_unread_sector() -> Rig {
     let rig = with_the_gateway_down().await;
-    let gap = format!("INSERT INTO gaps VALUES (1000, 0, 1, 0, {})", i64::MAX);
-    gateway::run_sql(&config(&rig), &gap).unwrap();
-    let (gateway, serve_incomplete_after_s) = (&rig.gateways()[0], Some(0));
-    let stale = gateway::Config { read_only: true, serve_incomplete_after_s, ..config(&rig) };
-    gateway.write_config(&stale);
+    gateway::run_sql(&config(&rig), "INSERT INTO gaps VALUES (1000, 0, 1, 0, 1, NULL)").unwrap();
+    let (gateway, s3) = (&rig.gateways()[0], rig.s3());
+    gateway.write_config(&gateway::Config { read_only: true, ..config(&rig) });
     gateway.restart().await;
-    let s3 = rig.s3();
-    wait_for("a listing", async || s3.list(BUCKET, "").await.is_ok()).await;
-    assert!(s3.saw_incomplete());
+    let is_refused =
+        async || s3.list(BUCKET, "").await.is_err_and(|it| it.to_string().contains(UNREAD));
+    wait_for("the gateway to open", is_refused).await;
     rig
 }
 
@@ -243,7 +241,7 @@ async fn rclone_gets_no_short_list_of_versions_or_of_buckets() {
 }
 
 #[tokio::test]
-async fn a_short_listing_goes_to_whoever_asks_for_it_and_to_the_command_of_release_0_2() {
+async fn no_client_gets_a_short_listing_whatever_it_asks_or_is_called() {
     let rig = with_an_unread_sector().await;
     Ran::of(python(&rig).args(["-m", "unittest", "short_listings"])).await.ok();
 }

@@ -110,8 +110,19 @@ impl Scene {
         wait_for("new replicas", async || self.early.iter().all(is_saved_again)).await;
     }
 
-    /// Waits for a rebuild to give up the lost sector. The catalogue is then complete, and is kept.
-    async fn assert_is_doubted_and_allow_that(&self) {
+    /// Evicts the segment's holders, which are all dead by now, and rebuilds without these sectors.
+    async fn give_up(&self, lost_sectors: Vec<SectorId>) {
+        for node in self.rig.holders(&self.early[0]) {
+            let evict = ["treasury", "evict", &node.id.to_string()];
+            wait_for("an eviction", async || self.rig.cli(evict).await.succeeded).await;
+        }
+        let gateway = &self.rig.gateways()[0];
+        gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+        self.rig.restart_gateway(Process::empty_data_dir).await;
+    }
+
+    /// Waits for a rebuild to give up the lost sector.
+    async fn assert_is_doubted(&self) {
         let version = self.early[0].claim.entry.label.version_id().to_string();
         wait_for("a doubt of the file", async || {
             let answer = self.rig.s3().get(BUCKET, &self.key("kept")).await;
@@ -120,12 +131,15 @@ impl Scene {
             error.to_string().contains(&version)
         })
         .await;
-        let gateway = &self.rig.gateways()[0];
-        gateway.write_config(&gateway::Config {
-            serve_incomplete_after_s: Some(0),
-            ..gateway.config()
-        });
-        self.rig.restart_gateway(|_| ()).await;
+    }
+
+    /// The list of versions shows this even of a key that is in doubt.
+    async fn newest_is_a_deletion(&self, name: &str) -> bool {
+        let list = ["list-object-versions", "--prefix", &self.key(name)];
+        let listed: serde_json::Value = s3api_at(&self.rig, 0, &list).await.json();
+        let is_newest = |kind: &str| listed[kind][0]["IsLatest"] == true;
+        assert_ne!(is_newest("DeleteMarkers"), is_newest("Versions"), "{listed}");
+        is_newest("DeleteMarkers")
     }
 
     async fn assert_every_version_is_readable(&self) {
@@ -177,13 +191,10 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_h
     assert_eq!(usage(rig), charged);
 
     // The overwrite and the deletion were lost with the segment, and what they hid must stay hidden.
-    let gateway = &rig.gateways()[0];
-    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
-    rig.restart_gateway(Process::empty_data_dir).await;
-    scene.assert_is_doubted_and_allow_that().await;
-    assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
-    for name in ["overwritten", "deleted"] {
-        assert_eq!(first_answer(&s3, &scene.key(name)).await, None, "{name}");
+    scene.give_up(lost_sectors).await;
+    scene.assert_is_doubted().await;
+    for (name, is_hidden) in [("kept", false), ("overwritten", true), ("deleted", true)] {
+        assert_eq!(scene.newest_is_a_deletion(name).await, is_hidden, "{name}");
     }
     scene.assert_every_version_is_readable().await;
     assert_eq!(usage(rig), charged);
@@ -204,7 +215,7 @@ async fn a_rescued_files_old_receipt_reads_it_once_the_backup_is_gone() {
 #[tokio::test]
 async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue() {
     let scene = Scene::start().await;
-    let (rig, s3, gateway) = (&scene.rig, scene.rig.s3(), &scene.rig.gateways()[0]);
+    let (rig, gateway) = (&scene.rig, &scene.rig.gateways()[0]);
     gateway.kill().await;
     let survivor = scene.strand().await;
     gateway.empty_data_dir();
@@ -215,10 +226,9 @@ async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_withou
     assert!(rig.read(&scene.key("deleted")).await.is_err());
 
     let lost_sectors = vec![scene.early[0].claim.record.place.sector];
-    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
-    rig.restart_gateway(Process::empty_data_dir).await;
-    scene.assert_is_doubted_and_allow_that().await;
-    assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
+    scene.give_up(lost_sectors).await;
+    scene.assert_is_doubted().await;
+    assert!(!scene.newest_is_a_deletion("kept").await);
     scene.assert_every_version_is_readable().await;
 }
 
@@ -236,18 +246,12 @@ async fn a_backup_from_before_the_certificates_came_gives_back_its_files_without
     let survivor = scene.strand().await;
     gateway.empty_data_dir();
     gateway.restart().await;
-    for receipt in &scene.early {
-        let label = &receipt.claim.entry.label;
-        let head =
-            ["head-object", "--key", &label.key, &format!("--version-id={}", label.version_id())];
-        wait_for("a version to be found", async || s3api_at(rig, 0, &head).await.succeeded).await;
-    }
+    // By then it has saved again each batch that it could read.
+    crate::rebuilds::until_closed(rig, 0).await;
     survivor.kill().await;
-    scene.assert_every_version_is_readable().await;
 
     let lost_sectors = vec![scene.early[0].claim.record.place.sector];
-    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
-    rig.restart_gateway(Process::empty_data_dir).await;
+    scene.give_up(lost_sectors).await;
     rig.wait_for_gateway().await;
     scene.assert_every_version_is_readable().await;
 }

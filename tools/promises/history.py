@@ -38,13 +38,8 @@ def holds(condition, version):
 
 
 def brief(event):
-    shown = ("e", "kind", "key", "id", "if", "asked", "sent", "seen", "gateway", "t0", "t1", "status", "code", "version", "marked")
+    shown = ("e", "kind", "key", "id", "if", "asked", "sent", "seen", "gateway", "t0", "t1", "status", "code", "version")
     return json.dumps({name: event[name] for name in shown if event.get(name) is not None and event[name] is not False})
-
-
-def unless_marked(promise, event):
-    """An answer from an incomplete catalogue must be as right as any other, but its failures are counted apart."""
-    return "marked_answers_are_current" if event.get("marked") else promise
 
 
 class Check:
@@ -83,13 +78,6 @@ class Check:
         if not condition:
             self.broken[promise].append(evidence())
         return condition
-
-    def may_be_stale(self, answer, key):
-        """Only if the operator has asked for that, the answer is marked, and the key has not been written since the catalogue was lost."""
-        if not (self.of["consent"] and answer.get("marked")) or answer.get("status") == 404:
-            return False
-        lost = max((harm["t1"] for harm in self.losses if harm["t0"] < answer["t1"]), default=-math.inf)
-        return lost > 0 and not any(lost < write["t0"] and write["t1"] < answer["t0"] for write in self.saved[key])
 
     def bytes_are_exact(self):
         self.writer = {(w["key"], w["version"]): w["id"] for w in self.of["write"] if outcome(w) == "saved"}
@@ -173,10 +161,10 @@ class Check:
         for events in files.values():
             known = [(it["t1"], it["sent"] or it["seen"]) for it in events if outcome(it) == "saved"]
             for read in events:
-                if not read["sent"] and read["status"] in (200, 404) and not self.may_be_stale(read, None):
+                if not read["sent"] and read["status"] in (200, 404):
                     sent = [0] + [it["sent"] for it in events if it["sent"] and it["t0"] < read["t1"] and outcome(it) != "refused"]
                     least = max((value for time, value in known if time < read["t0"]), default=0)
-                    self.need(unless_marked("tags_stay", read), read["seen"] in sent and read["seen"] >= least, lambda: f"{brief(read)} came after {least}")
+                    self.need("tags_stay", read["seen"] in sent and read["seen"] >= least, lambda: f"{brief(read)} came after {least}")
 
     def merge_versions(self):
         """A page lists files and deletions apart. Their ids give the order to be tried, and a wrong one can only raise an alarm."""
@@ -194,12 +182,12 @@ class Check:
             self.need("saved_stays", name in kept, lambda: f"{name} was saved or read, and is not in the last listing")
         for read in self.of["read"]:
             if since.get((read["key"], read["asked"]), math.inf) < read["t0"]:
-                self.need(unless_marked("saved_stays", read), read["status"] != 404, lambda: brief(read))
+                self.need("saved_stays", read["status"] != 404, lambda: brief(read))
         for listing in sorted(self.of["versions"], key=lambda listing: listing["t0"]):
             shown = {(key, v["version"]) for key, versions in listing["entries"].items() for v in versions}
             lacks = [name for name, time in since.items()
-                     if time < listing["t0"] and name[0].startswith(listing["prefix"]) and name not in shown and not self.may_be_stale(listing, None)]
-            self.need(unless_marked("saved_stays", listing), not lacks, lambda: f"the listing at {listing['t0']} lacks {lacks[:3]}")
+                     if time < listing["t0"] and name[0].startswith(listing["prefix"]) and name not in shown]
+            self.need("saved_stays", not lacks, lambda: f"the listing at {listing['t0']} lacks {lacks[:3]}")
             for key, versions in listing["entries"].items():
                 rest = iter(self.truth.get(key, []))
                 same = all(version in rest for version in versions)
@@ -234,7 +222,6 @@ class Check:
 
     def key_is_linearizable(self, key, order, answers, writes):
         floor, ended, first_seen = (0, None), [], [(math.inf, None)] * (len(order) + 1)
-        answers = [answer for answer in answers if not self.may_be_stale(answer[0], key)]
         for number, (event, fits) in enumerate(sorted(answers, key=lambda answer: answer[0]["t0"])):
             while ended and ended[0][0] < event["t0"]:
                 floor = max(floor, heapq.heappop(ended)[2:], key=lambda seen: seen[0])
@@ -244,7 +231,7 @@ class Check:
             start = 0 if repeats else floor[0]
             place = next((place for place in range(start, len(order)) if fits(order[place])), None)
             evidence = lambda: f"{key}: {brief(event)} came after {floor[1] and brief(floor[1])}"
-            if self.need(unless_marked("names_are_linearizable", event), place is not None, evidence):
+            if self.need("names_are_linearizable", place is not None, evidence):
                 heapq.heappush(ended, (event["t1"], number, place, event))
                 first_seen[place] = min(first_seen[place], (event["t1"], event), key=lambda seen: seen[0])
         for place in reversed(range(len(order))):

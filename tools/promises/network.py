@@ -721,8 +721,7 @@ class Net:
         t0, reply = now(), self.call("GET", key, {"versionId": version} if version else {}, headers, **how)
         return self.record("read", t0, key=key, asked=version, range=span, must=must, cached=cached, gateway=how.get("gateway", 0),
                            status=reply.status, code=reply.code, cut=reply.cut, length=len(reply.body), digest=digest(reply.body),
-                           version=reply.headers.get("x-amz-version-id"), id=reply.headers.get("x-amz-meta-id"), etag=reply.headers.get("etag"),
-                           marked="x-lanternvault-unread-sectors" in reply.headers)
+                           version=reply.headers.get("x-amz-version-id"), id=reply.headers.get("x-amz-meta-id"), etag=reply.headers.get("etag"))
 
     def tags(self, write, value=None, **how):
         """Sets a version's one tag to a number, or reads it. No tag is 0."""
@@ -732,37 +731,36 @@ class Net:
         status = None if reply.cut and reply.status == 200 else reply.status
         seen = int(xml(reply.body).findtext(".//Value") or 0) if not value and status == 200 else None
         return self.record("tags", t0, key=write["key"], version=write["version"], sent=value, seen=seen, status=status, code=reply.code,
-                           gateway=how.get("gateway", 0), marked="x-lanternvault-unread-sectors" in reply.headers)
+                           gateway=how.get("gateway", 0))
 
     def pages(self, prefix, query, markers, **how):
-        """The entries of a whole listing under BUCKET/PREFIX, or None, and whether it was marked as incomplete."""
-        (bucket, prefix), entries, marked = prefix.split("/", 1), [], False
-        while (reply := self.call("GET", bucket, query | {"prefix": prefix}, {"x-lanternvault-unread-sectors": "allow"}, **how)).status == 200 and not reply.cut:
-            page, marked = xml(reply.body), marked or "x-lanternvault-unread-sectors" in reply.headers
+        """The entries of a whole listing under BUCKET/PREFIX, or None."""
+        (bucket, prefix), entries = prefix.split("/", 1), []
+        while (reply := self.call("GET", bucket, query | {"prefix": prefix}, **how)).status == 200 and not reply.cut:
+            page = xml(reply.body)
             entries += [(f"{bucket}/{entry.findtext('Key')}", entry) for entry in page if entry.tag in ("Contents", "Version", "DeleteMarker")]
             if page.findtext("IsTruncated") != "true":
-                return entries, marked
+                return entries
             query = query | {name: page.findtext(tag) for name, tag in markers.items()}
-        return None, marked
+        return None
 
     def list(self, prefix, page=1000, **how):
-        t0, (entries, marked) = now(), self.pages(prefix, {"list-type": 2, "max-keys": page}, {"continuation-token": "NextContinuationToken"}, **how)
+        t0, entries = now(), self.pages(prefix, {"list-type": 2, "max-keys": page}, {"continuation-token": "NextContinuationToken"}, **how)
         if entries is not None:
             objects = {key: entry.findtext("ETag") for key, entry in entries}
-            return self.record("list", t0, prefix=prefix, gateway=how.get("gateway", 0), marked=marked, objects=objects)["objects"]
+            return self.record("list", t0, prefix=prefix, gateway=how.get("gateway", 0), objects=objects)["objects"]
 
     def versions(self, prefix, final=False, **how):
         """The prefix "" means all of `buckets`."""
-        t0, found, marked = now(), defaultdict(list), False
+        t0, found = now(), defaultdict(list)
         for start in [prefix] if prefix else [f"{bucket}/" for bucket in self.buckets]:
-            entries, mark = self.pages(start, {"versions": ""}, {"key-marker": "NextKeyMarker", "version-id-marker": "NextVersionIdMarker"}, **how)
+            entries = self.pages(start, {"versions": ""}, {"key-marker": "NextKeyMarker", "version-id-marker": "NextVersionIdMarker"}, **how)
             if entries is None:
                 return None
             for key, entry in entries:
                 found[key].append({name: entry.findtext(tag) for name, tag in
                                    dict(version="VersionId", etag="ETag", size="Size", modified="LastModified").items()})
-            marked |= mark
-        return self.record("versions", t0, prefix=prefix, final=final, marked=marked, entries=found)["entries"]
+        return self.record("versions", t0, prefix=prefix, final=final, entries=found)["entries"]
 
     def receipt(self, write, sealed=False, must=True, **how):
         """Fetches a write's receipt, and has it checked offline against the bytes that were sent."""

@@ -720,8 +720,8 @@ def flaps(net):
 
 @scenario
 def mayhem(net):
-    """Gateways, nodes, verifiers and links are harmed at the same time. The gateways are set never to serve an incomplete catalogue."""
-    net.launch(cuts=True, settings=dict(serve_incomplete_after_s=10 ** 6), **QUICK)
+    """Gateways, nodes, verifiers and links are harmed at the same time."""
+    net.launch(cuts=True, **QUICK)
     fragile, verifier = net.rng.sample(net.nodes, 5), net.rng.choice(net.verifiers)
     some, copies = lambda processes, *counts: net.rng.sample(processes, net.rng.choice(counts)), defaultdict(list)
 
@@ -752,9 +752,8 @@ def mayhem(net):
 
 @scenario
 def gaps(net):
-    """The gateways are set to serve an incomplete catalogue at once, and lose theirs while nodes are off. Only marked answers may be stale."""
-    net.launch(settings=dict(serve_incomplete_after_s=0), **QUICK)
-    net.record("consent", now(), to="stale answers that are marked")
+    """The gateways lose their catalogue while nodes are off. No answer may be stale."""
+    net.launch(**QUICK)
 
     def behind_dead_nodes(*harms):
         with net.harm("kill", victims := net.rng.sample(net.nodes, 4)):
@@ -776,7 +775,7 @@ def gaps(net):
         time.sleep(10)
         net.storm([go_back, go_back, lambda: behind_dead_nodes(net.reset_catalogue), lambda: behind_dead_nodes(restart),
                    lambda: behind_dead_nodes(net.reset_catalogue, net.roll_back), lambda: behind_dead_nodes(net.reset_catalogue, restart), net.roll_back], 300)
-    took = until(lambda: "x-lanternvault-unread-sectors" not in (reply := net.call("HEAD", "lab")).headers and reply.status == 200, 120, 1)
+    took = until(lambda: net.call("HEAD", "lab").status == 200, 120, 1)
     net.claim("merges", took < math.inf, f"the catalogue is complete after {took} s")
     net.settle()
 
@@ -1202,10 +1201,10 @@ def incomplete(net):
             kill(holders)
             net.reset_catalogue(copy if is_old else None)
             with net.load((3, lambda: net.get(random.choice(keys), timeout=5), 0.5), (1, lambda: net.list("lab/hot/", timeout=5), 1)):
-                # That outlasts the lease, and the time for which a rebuild waits.
+                # That outlasts the lease, and the time for which a repair waits.
                 time.sleep(net.args.seconds or net.profile["repair_after"] * net.window_s + net.grace_s + 30)
             start(holders)
-        took = until(lambda: (read := net.get(keys[2]))["status"] == 200 and not read["marked"], 120, 1)
+        took = until(lambda: net.get(keys[2])["status"] == 200, 120, 1)
         net.claim("merges", took < math.inf, f"the catalogue is complete {took} s after the nodes are back")
         until(net.is_whole, 120)
     net.settle()
@@ -1486,12 +1485,12 @@ def bereft(net):
     earlier, later, deleted = back_up_and_restore(net, lambda: replace(net.catalogue))
 
     def is_complete():
-        """Until then the gateway may refuse a read, if it says why. It may never give a wrong answer."""
+        """Until then the gateway may refuse a read. It may never give a wrong answer."""
         reads = [(write, net.get(write["key"])) for write in earlier + later + deleted]
         for write, read in reads:
             is_right = read["status"] == 404 if write in deleted else read["id"] == write["id"] and not read["cut"]
-            net.claim("later_files_stay", is_right or read["status"] == 503 and read["marked"], f"{write['key']} gave {read['status']} at {read['t0']}", quiet=True)
-        return not any(read["marked"] for _, read in reads)
+            net.claim("later_files_stay", is_right or read["status"] == 503, f"{write['key']} gave {read['status']} at {read['t0']}", quiet=True)
+        return not any(read["status"] == 503 for _, read in reads)
 
     def all_stay(when):
         net.claim("merges", (took := until(is_complete, 120)) < math.inf, f"{when}, the catalogue is complete in {took} s")
@@ -1552,7 +1551,7 @@ def dark(net):
         net.reset_catalogue()
         wait_past(first + 40)
         start(theirs)
-    took = until(lambda: (read := net.get("lab/kept"))["status"] in (200, 404) and not read["marked"], 120, 1)
+    took = until(lambda: net.get("lab/kept")["status"] in (200, 404), 120, 1)
     net.claim("merges", took < math.inf, f"the catalogue is complete {took} s after the nodes are back")
     are_read(net, "renewed_files_stay", "a term and a quarter later", [kept])
 
@@ -1647,8 +1646,7 @@ def eclipses(net):
             (right if read["id"] == kept[key] else wrong)[f"{key} gave {read['status']} in turn {turn}"] += 1
 
     def is_complete():
-        reply = net.call("HEAD", "lab")
-        return reply.status == 200 and "x-lanternvault-unread-sectors" not in reply.headers
+        return net.call("HEAD", "lab").status == 200
 
     def all_stay(when):
         net.claim("merges", (took := until(is_complete, 120, 1)) < math.inf, f"{when}, the catalogue is complete after {took} s")

@@ -4,6 +4,8 @@
 mod accounts;
 #[path = "store/clocks.rs"]
 mod clocks;
+#[path = "store/closed.rs"]
+mod closed;
 #[path = "store/doubts.rs"]
 mod doubts;
 #[path = "store/duplicates.rs"]
@@ -18,8 +20,6 @@ mod runs;
 mod seals;
 #[path = "store/unclosed.rs"]
 mod unclosed;
-#[path = "store/unread.rs"]
-mod unread;
 #[path = "store/uploads.rs"]
 mod uploads;
 
@@ -98,6 +98,48 @@ async fn run_measured<T>(
     registry: &mut Registry,
     work: impl AsyncFnOnce(&Store) -> T,
 ) -> T {
+    run_in_two_steps(standin, options, witness, registry, async |_, _| None, work).await
+}
+
+/// Runs a store that must stay closed until `meanwhile` is done, and then open for `work`.
+async fn run_once_mended<T>(
+    standin: &StandIn,
+    options: Options,
+    meanwhile: impl AsyncFnOnce(),
+    work: impl AsyncFnOnce(&Store) -> T,
+) -> T {
+    let mend = async |store: &Store, opened: &Notify| {
+        until_closed(store, opened).await;
+        meanwhile().await;
+        None
+    };
+    run_in_two_steps(standin, options, None, &mut Registry::default(), mend, work).await
+}
+
+/// Runs a store until it says why it cannot open, and gives that.
+async fn why_closed(standin: &StandIn, options: Options) -> String {
+    let why = async |store: &Store, opened: &Notify| Some(until_closed(store, opened).await);
+    let registry = &mut Registry::default();
+    run_in_two_steps(standin, options, None, registry, why, async |_| unreachable!()).await
+}
+
+async fn until_closed(store: &Store, opened: &Notify) -> String {
+    tokio::select! {
+        () = opened.notified() => panic!("it opened without all of its history"),
+        () = renewals::until("a reason", async || store.why_closed().is_some()) => {}
+    }
+    store.why_closed().unwrap()
+}
+
+/// If `first` gives nothing, it waits for the store to open, and then does the `work`.
+async fn run_in_two_steps<T>(
+    standin: &StandIn,
+    options: Options,
+    witness: Option<catalogue::Witness>,
+    registry: &mut Registry,
+    first: impl AsyncFnOnce(&Store, &Notify) -> Option<T>,
+    work: impl AsyncFnOnce(&Store) -> T,
+) -> T {
     let mut jobs = Jobs::new(registry);
     let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
     let archive = Archive::start(network.clone(), None, registry, &mut jobs);
@@ -112,6 +154,9 @@ async fn run_measured<T>(
 
     let opened = Notify::new();
     let working = async {
+        if let Some(done) = Box::pin(first(&store, &opened)).await {
+            return done;
+        }
         opened.notified().await;
         while !archive.ready() && standin.world.borrow().free_pads > 0 {
             tokio::time::sleep(Duration::from_millis(5)).await;
@@ -234,24 +279,21 @@ async fn a_rebuild_notes_two_copies_of_a_piece_although_it_reads_them_in_differe
     })
     .await;
 
-    // The second copy's nodes cannot be reached until the rebuild has gone into service without it.
+    // The second copy's nodes cannot be reached until the rebuild has read the first.
     let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
     let mut second = first.sector;
     standin.change(|world| {
         second = world.keep_again(first.sector);
         world.sectors.get_mut(&second).unwrap().nodes.fill(nobody);
     });
-    let hasty =
-        Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.path().join("second")) };
-    run_with(&standin, hasty, async |store| {
-        assert!(store.reads.incomplete().is_some());
+    let come_back = async || {
         standin.change(|world| {
             let nodes = world.sectors[&first.sector].nodes.clone();
             world.sectors.get_mut(&second).unwrap().nodes = nodes;
         });
-        while store.reads.incomplete().is_some() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
+    };
+    let options = options_in(&folder.path().join("second"));
+    run_once_mended(&standin, options, come_back, async |store| {
         end_only(&standin, first.sector);
         while place_of_piece(store).await.as_ref() == Some(&first) {
             store.leadership.confirm_lease().await.unwrap();
@@ -444,18 +486,14 @@ async fn a_put_that_had_no_answer_stays_deleted_although_its_batch_was_kept() {
 async fn leave_uncertifiable(standin: &StandIn, folder: &Path) -> Options {
     save_and_lose_the_shares(standin, folder).await;
     standin.change(|world| world.free_pads = 0);
-    Options { serve_incomplete_after_s: Some(0), ..options_in(&folder.join("second")) }
+    options_in(&folder.join("second"))
 }
 
 #[tokio::test]
 async fn a_rebuild_serves_a_batch_that_it_can_read_and_cannot_certify() {
     let (standin, folder) = start(6).await;
-    run_with(&standin, leave_uncertifiable(&standin, folder.path()).await, async |store| {
-        let found = store.reads.version(&fixtures::bucket().key("small"), None).await;
-        assert!(!matches!(found, Err(Failure::Incomplete)), "a saved file is unavailable");
-        assert_has_the_files(store).await;
-    })
-    .await;
+    let options = leave_uncertifiable(&standin, folder.path()).await;
+    run_with(&standin, options, assert_has_the_files).await;
 }
 
 #[tokio::test]
@@ -464,16 +502,8 @@ async fn such_a_batch_is_not_given_up_although_its_sector_is_named_as_lost() {
     let options = leave_uncertifiable(&standin, folder.path()).await;
     standin.change(|world| world.certificates.clear());
     let lost_sectors = standin.world.borrow().sectors.keys().copied().collect();
-    run_with(&standin, Options { lost_sectors, ..options }, async |store| {
-        assert!(store.reads.incomplete().is_some(), "files that can be read were given up");
-    })
-    .await;
+    standin.change(|world| world.evicted.extend(world.nodes.iter().map(|node| node.key)));
+    why_closed(&standin, Options { lost_sectors, ..options }).await;
     standin.change(|world| world.holds_seals = false);
-    run(&standin, &folder.path().join("second"), async |store| {
-        while store.reads.incomplete().is_some() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-        assert_has_the_files(store).await;
-    })
-    .await;
+    run(&standin, &folder.path().join("second"), assert_has_the_files).await;
 }

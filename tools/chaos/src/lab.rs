@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use client::s3::{Credentials, S3, S3Error};
 use jiff::Timestamp;
-use protocol::{NetworkKey, Receipt, UNREAD_SECTORS_HEADER};
+use protocol::{NetworkKey, Receipt};
 use reqwest::header::{CONTENT_LENGTH, ETAG, RANGE};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use rusty_s3::actions::CreateMultipartUpload;
@@ -225,7 +225,6 @@ async fn complaint(answer: Response) -> String {
 
 /// Keeps what came before an error too, since a program may already have used it.
 async fn body(mut answer: Response, range: Range<u64>) -> Got {
-    let is_marked = answer.headers().contains_key(UNREAD_SECTORS_HEADER);
     let mut bytes = Vec::new();
     let whole = loop {
         match answer.chunk().await {
@@ -233,5 +232,5 @@ async fn body(mut answer: Response, range: Range<u64>) -> Got {
             end => break end.is_ok(),
         }
     };
-    Got::Bytes { range, size_bytes: bytes.len() as u64, digest: digest(&bytes), whole, is_marked }
+    Got::Bytes { range, size_bytes: bytes.len() as u64, digest: digest(&bytes), whole }
 }

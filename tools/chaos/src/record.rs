@@ -129,9 +129,6 @@ pub enum Got {
         digest: String,
         /// False if it ended in an error.
         whole: bool,
-        /// Whether the gateway said that its catalogue is incomplete.
-        #[serde(default)]
-        is_marked: bool,
     },
     /// A receipt.
     Receipt {
@@ -223,8 +220,6 @@ pub enum Fact {
     OnlyRead(usize),
     /// All nodes are honest and up, and only the verifiers are or were in trouble.
     OnlyVerifiersFailed,
-    /// The gateway cannot know all the latest writes, and has been allowed to answer without them.
-    NamesMayBeStale,
 }
 
 /// One run of a command that can tell a lab that its files are safe.

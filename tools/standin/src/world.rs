@@ -59,6 +59,8 @@ pub struct World {
     pub held_back: BTreeSet<SectorId>,
     /// Nodes that are silent, and have been evicted.
     pub evicted: BTreeSet<PublicKey>,
+    /// Nodes that are silent, and are still members.
+    pub absent: BTreeSet<PublicKey>,
     /// While it does, no node says whether it has kept a certificate.
     pub withholds_receipts: bool,
     /// How often nodes have been asked whether they hold a sector.
@@ -138,6 +140,7 @@ impl World {
             lost: BTreeSet::new(),
             held_back: BTreeSet::new(),
             evicted: BTreeSet::new(),
+            absent: BTreeSet::new(),
             withholds_receipts: false,
             inquiries: 0,
             clocks_behind: Duration::ZERO,
@@ -207,15 +210,15 @@ impl World {
         })
     }
 
-    /// Only a node that has been evicted has one.
+    /// Only a node that is silent has one.
     pub(crate) fn status_of(&self, id: PublicKey) -> Option<NodeStatus> {
-        self.evicted.contains(&id).then(|| NodeStatus {
+        (self.evicted.contains(&id) || self.absent.contains(&id)).then(|| NodeStatus {
             id,
             index: protocol::NodeId(0),
             address: String::new(),
             operator: id,
             region: String::new(),
-            standing: Standing::Leaving,
+            standing: if self.evicted.contains(&id) { Standing::Leaving } else { Standing::Active },
             present: false,
             evidence: <_>::default(),
             replicas: 0,

@@ -55,7 +55,7 @@ async fn each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_sh
 }
 
 fn gap(sector: u64) -> Gap {
-    Gap { sector: SectorId(sector), segments: 0..8, floor: SectorId(0), horizon: None }
+    Gap::new(SectorId(sector), 0..8, SectorId(0))
 }
 
 async fn a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps(site: Site) {
@@ -65,30 +65,29 @@ async fn a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps(site
     let progress = Progress { listed: Vec::new(), next: SectorId(2), held: <_>::default() };
     catalogue.move_bookmark(run, progress).await.unwrap();
     assert!(catalogue.knows_what_it_lacks().await.unwrap());
-    catalogue.count_every_gap().await.unwrap();
-    let (newest, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
-    assert!(catalogue.incomplete().is_some_and(|it| it.sectors == 1 && it.may_supersede(newest)));
+    assert!(catalogue.has_gaps().await.unwrap());
 }
 
 async fn gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them(site: Site) {
     let (catalogue, _) = join(&site, "here").await;
-    catalogue.add_gaps(&[gap(1), gap(2)]).await.unwrap();
+    let second =
+        Gap { own_root: Some(proof::SectorRoot::of(&[proof::DataRoot([2; 32])])), ..gap(2) };
+    catalogue.add_gaps(&[gap(1), second.clone()]).await.unwrap();
+    assert_eq!(catalogue.unread_sectors().await.unwrap(), []);
     catalogue.narrow_gap(gap(1), Vec::new()).await.unwrap();
-    catalogue.narrow_gap(gap(2), vec![3..4, 6..7]).await.unwrap();
+    catalogue.narrow_gap(second.clone(), vec![3..4, 6..7]).await.unwrap();
 
     let (catalogue, run) = join(&site, "here").await;
-    let left = [6..7, 3..4].map(|segments| Gap { segments, ..gap(2) });
+    let left = [6..7, 3..4].map(|segments| Gap { segments, has_failed: true, ..second });
     assert_eq!(catalogue.gaps().await.unwrap(), left);
     catalogue.number_from(protocol::Tick(1)).await.unwrap();
-    catalogue.accept_gaps().await.unwrap();
     catalogue.become_level(run, run).await.unwrap();
-    let incomplete = catalogue.incomplete().unwrap();
-    assert_eq!((incomplete.sectors, open(&site).await.incomplete()), (1, Some(incomplete)));
+    assert_eq!(catalogue.unread_sectors().await.unwrap(), [SectorId(2)]);
 
     // The gateway that wrote into the gap had a clock that ran a day ahead.
     let unread = Serial((now_ms() + 24 * 3600 * 1000) * 1000);
     let (later, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
-    assert!(incomplete.may_supersede(unread) && !incomplete.may_supersede(later));
+    assert!(unread < later);
     catalogue.record(receipt(later.0 as usize, "key", file())).await.unwrap();
     assert_eq!(catalogue.new_statement(Statement::default(), Window(0)).await.unwrap(), None);
     catalogue.record(receipt(unread.0 as usize, "key", Kind::Deletion)).await.unwrap();
@@ -97,8 +96,7 @@ async fn gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them(site: S
     for gap in left {
         catalogue.narrow_gap(gap, Vec::new()).await.unwrap();
     }
-    catalogue.beat(run, 0, Vec::new()).await.unwrap();
-    assert_eq!(catalogue.incomplete(), None);
+    assert!(!catalogue.has_gaps().await.unwrap());
 }
 
 async fn an_ended_tombstone_is_kept_while_a_gap_may_hold_what_it_hides(site: Site) {
@@ -215,13 +213,10 @@ async fn each_holder_of_the_key_outranks_all_that_an_earlier_one_wrote_whatever_
     for tick in [1, 2, 500_000_000, TICKS_PER_RESTORE + 1, 255 * TICKS_PER_RESTORE + 1] {
         let folder = tempfile::tempdir().unwrap();
         let (catalogue, run) = join(&file_in(&folder), "here").await;
-        let gap = Gap { sector: SectorId(1), segments: 0..1, floor: SectorId(0), horizon: None };
-        catalogue.add_gaps(&[gap]).await.unwrap();
         catalogue.number_from(Tick(tick)).await.unwrap();
-        catalogue.accept_gaps().await.unwrap();
         catalogue.become_level(run, run).await.unwrap();
-        assert!(catalogue.incomplete().unwrap().may_supersede(last), "at tick {tick}");
         let (first, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
+        assert!(first > last, "at tick {tick}");
         last = Serial(first.0 + 2 * 100_000);
     }
 }

@@ -47,6 +47,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (unheard, upload, retags, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
+        source: None,
         part: None,
         basis: None,
         premises: Premises::default(),

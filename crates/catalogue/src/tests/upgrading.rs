@@ -16,6 +16,7 @@ use super::*;
 on_both! {
     a_row_that_was_lost_before_any_was_counted_has_the_catalogue_rebuilt,
     a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole,
+    a_catalogue_of_release_0_2_1_keeps_its_gaps_and_has_its_gateways_fenced,
     the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue,
     a_catalogue_with_a_restore_to_finish_is_refused_and_left_as_it_was,
     a_catalogue_that_an_earlier_build_wrote_is_emptied_once_but_keeps_its_uploads,
@@ -24,9 +25,15 @@ on_both! {
 
 const B1AEF5FB: &str = include_str!("b1aef5fb.sql");
 const RELEASE_0_2: &str = include_str!("5031f425.sql");
+const RELEASE_0_2_1: &str = include_str!("b08ee0dd.sql");
 /// What b1aef5fb's schema lacks, and this release's code needs in order to fill it.
-const LENT_COLUMNS: &[(&str, &str)] =
-    &[("runs", "commits"), ("runs", "vouched"), ("head", "unheeded"), ("versions", "checksum")];
+const LENT_COLUMNS: &[(&str, &str)] = &[
+    ("intents", "source"),
+    ("runs", "commits"),
+    ("runs", "vouched"),
+    ("head", "unheeded"),
+    ("versions", "checksum"),
+];
 const LENT_TABLE: &str = "
     CREATE TABLE charges (tenant TEXT, month BIGINT, bucket TEXT, files BIGINT, size_bytes BIGINT,
         uploads BIGINT, renewals BIGINT, other BIGINT, refunds BIGINT, changed BIGINT,
@@ -68,6 +75,10 @@ fn contents(site: &Site) -> Vec<Vec<String>> {
     let columns = |table| match table {
         "head" => "owner, serial, old_lease, lease, billed_through, sweep_from, leeway_floor",
         "runs" => "id, post, level",
+        "intents" => {
+            "version, run, tenant, bucket, key, fingerprint, charge, floor, upload, retags"
+        }
+        "gaps" => "sector, first_segment, end_segment, floor",
         "versions" => "bucket, key, age, modified_ms, size_bytes, etag, ends",
         _ => "*",
     };
@@ -114,6 +125,14 @@ async fn fill(catalogue: &Catalogue) -> Serial {
     catalogue.become_level(run, run).await.unwrap();
     catalogue.begin(Intent { credit: Credits(100), ..intent(run, "flying", "a") }).await.unwrap();
     catalogue.add_upload(bucket().key("large"), Plan::default()).await.unwrap()
+}
+
+/// The same, with the schema of release 0.2 or 0.2.1.
+async fn fill_without_sources(catalogue: &Catalogue) {
+    let alter = async |how| catalogue.db.write(move |db| db.batch(how)).await.unwrap();
+    alter("ALTER TABLE intents ADD COLUMN source INTEGER").await;
+    fill(catalogue).await;
+    alter("ALTER TABLE intents DROP COLUMN source").await;
 }
 
 /// The same, with b1aef5fb's schema.
@@ -175,7 +194,7 @@ async fn the_migration_keeps_every_row_and_gives_the_schema_of_a_new_catalogue(s
 async fn a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole(site: Site) {
     create(&site, RELEASE_0_2, 25);
     let catalogue = open(&site).await;
-    fill(&catalogue).await;
+    fill_without_sources(&catalogue).await;
     let lock = Lock { legal_hold: true, ..Lock::default() };
     let held = Kind::File(metadata::File { lock, ..file().file().unwrap().clone() });
     catalogue.record(receipt(4, "held", held)).await.unwrap();
@@ -197,6 +216,24 @@ async fn a_catalogue_of_release_0_2_is_served_as_it_is_and_then_migrated_whole(s
         catalogue.migrate(Tick(5)).await.unwrap();
         assert_eq!(everything(), before);
     }
+    drop(catalogue);
+    assert_is_like_a_new_one(site).await;
+}
+
+async fn a_catalogue_of_release_0_2_1_keeps_its_gaps_and_has_its_gateways_fenced(site: Site) {
+    create(&site, RELEASE_0_2_1, 26);
+    let catalogue = open(&site).await;
+    fill_without_sources(&catalogue).await;
+    // Its gateways had gone into service without the first, and had yet to try the second.
+    let gaps = "INSERT INTO gaps VALUES (1, 0, 1, 0, 4503599627370496), (2, 0, 1, 0, 0)";
+    catalogue.db.write(|db| db.batch(gaps)).await.unwrap();
+    assert!(catalogue.needs_migration().await.unwrap() && catalogue.has_gaps().await.unwrap());
+    let before = contents(&site);
+    catalogue.migrate(Tick(5)).await.unwrap();
+    assert_eq!(contents(&site), before);
+    assert_eq!(rows(&site, "SELECT id FROM runs WHERE retired = 0"), [""; 0]);
+    assert_eq!(catalogue.gaps().await.unwrap().len(), 2);
+    assert_eq!(catalogue.unread_sectors().await.unwrap(), [SectorId(1)]);
     drop(catalogue);
     assert_is_like_a_new_one(site).await;
 }
@@ -276,7 +313,7 @@ async fn a_catalogue_that_an_earlier_build_wrote_is_emptied_once_but_keeps_its_u
 async fn a_row_that_was_lost_before_any_was_counted_has_the_catalogue_rebuilt(site: Site) {
     create(&site, RELEASE_0_2, 25);
     let catalogue = open(&site).await;
-    fill(&catalogue).await;
+    fill_without_sources(&catalogue).await;
     catalogue.record(receipt(4, "key", Kind::Deletion)).await.unwrap();
     for damage in [
         "DELETE FROM objects",

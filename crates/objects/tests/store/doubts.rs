@@ -45,10 +45,16 @@ async fn until_it_waits(home: &Path) {
     until("a rebuild", async || site.count("gaps CROSS JOIN bookmark") == Some(1)).await;
 }
 
-/// Leaves a catalogue that has gone into service without a sector.
-pub(super) async fn accept_the_gap(standin: &StandIn, home: &Path) {
-    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(home) };
-    run_with(standin, hasty, async |store| assert!(store.reads.incomplete().is_some())).await;
+/// Opens a store as read-only mode does.
+pub(super) async fn read_only(standin: &StandIn, options: Options) -> (Arc<Store>, Jobs) {
+    let (mut registry, options) = (Registry::default(), Options { read_only: true, ..options });
+    let mut jobs = Jobs::new(&mut registry);
+    let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
+    let archive = Archive::start(network.clone(), None, &mut registry, &mut jobs);
+    let site = Site::Sqlite(options.shared_dir.join("catalogue.sqlite"));
+    let joined = (Catalogue::open(site).await.unwrap(), catalogue::RunId::READ_ONLY);
+    let roster = Arc::new(Roster::open(options.tenants_file.clone()).unwrap());
+    (Store::open(&options, (network, archive), joined, roster, &mut registry).unwrap(), jobs)
 }
 
 #[tokio::test]
@@ -75,18 +81,7 @@ async fn so_does_one_that_is_waiting_when_it_ends_and_then_a_read_only_gateway()
     };
     tokio::join!(run(&standin, &home, assert_is_doubted), end);
 
-    let (mut registry, options) =
-        (Registry::default(), Options { read_only: true, ..options_in(&home) });
-    let mut jobs = Jobs::new(&mut registry);
-    let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
-    let archive = Archive::start(network.clone(), None, &mut registry, &mut jobs);
-    let catalogue = Catalogue::open(Site::Sqlite(home.join("catalogue.sqlite"))).await.unwrap();
-    let roster = Arc::new(Roster::open(options.tenants_file.clone()).unwrap());
-    let joined = (catalogue, catalogue::RunId::READ_ONLY);
-    assert_is_doubted(
-        &Store::open(&options, (network, archive), joined, roster, &mut registry).unwrap(),
-    )
-    .await;
+    assert_is_doubted(&read_only(&standin, options_in(&home)).await.0).await;
 }
 
 #[tokio::test]
@@ -110,41 +105,34 @@ async fn a_sector_that_is_given_up_leaves_older_files_in_doubt_until_they_are_sa
 }
 
 #[tokio::test]
-async fn a_file_gets_the_default_lock_that_was_unread_when_it_was_saved() {
+async fn a_file_gets_the_default_lock_that_was_unread_when_an_earlier_release_saved_it() {
     let (standin, folder) = start(3).await;
-    let default = Some((RetentionMode::Compliance, Period::Years(3)));
-    let settings = Settings { object_lock: Some(BucketLock { default }), ..Settings::default() };
-    save_and_hide(&standin, folder.path(), "", Kind::Settings(settings.into())).await;
     let home = folder.path().join("second");
-    accept_the_gap(&standin, &home).await;
+    save_under_an_unread_default(&standin, &home).await;
     run(&standin, &home, async |store| {
-        let is_on = store.reads.has_object_lock(&fixtures::bucket()).await;
-        assert!(matches!(is_on, Err(Failure::Incomplete)), "{is_on:?}");
-        write(store, "plain", fixtures::file(), Some(b"more bytes")).await;
-        standin.change(|world| world.lost.clear());
-        until("the gap closes", async || store.reads.incomplete().is_none()).await;
-
-        let retention_of = async |key| {
-            let version = Serial(claim_of(store, key).await.entry.label.version.cast_signed());
-            store.reads.lock(version).await.unwrap().retention
-        };
-        until("the lock", async || retention_of("plain").await.is_some()).await;
-        assert_eq!(retention_of("file").await, None);
+        assert!(settled_lock(store, &home).await.1.retention.is_some());
+        let older = Serial(claim_of(store, "file").await.entry.label.version.cast_signed());
+        assert_eq!(store.reads.lock(older).await.unwrap().retention, None);
     })
     .await;
 }
 
-/// Saves "plain" while a default in governance mode is unread. It can then be read.
-async fn save_under_an_unread_default(standin: &StandIn, folder: &Path, home: &Path) {
+/// Saves "plain" as release 0.2.1 did while a default in governance mode was unread.
+async fn save_under_an_unread_default(standin: &StandIn, home: &Path) {
     let default = Some((RetentionMode::Governance, Period::Years(3)));
     let settings = Settings { object_lock: Some(BucketLock { default }), ..Settings::default() };
-    save_and_hide(standin, folder, "", Kind::Settings(settings.into())).await;
-    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(home) };
-    run_with(standin, hasty, async |store| {
-        write(store, "plain", fixtures::file(), Some(b"more bytes")).await;
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    run(standin, home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        write(store, "file", fixtures::file(), Some(b"some bytes")).await;
+        write(store, "", Kind::Settings(settings.into()), None).await;
+        site.run_sql("UPDATE settings SET tenant = 'hidden'").unwrap();
+        let lock = Lock { is_default: true, ..Lock::default() };
+        let file = metadata::File { lock, ..fixtures::file().file().unwrap().clone() };
+        write(store, "plain", Kind::File(file), Some(b"more bytes")).await;
     })
     .await;
-    standin.change(|world| world.lost.clear());
+    site.run_sql("UPDATE settings SET tenant = 'lab'; UPDATE head SET unlocked_from = 1").unwrap();
 }
 
 /// The version of "plain" and its lock, once no file is waiting for a default.
@@ -160,7 +148,7 @@ async fn settled_lock(store: &Store, home: &Path) -> (Serial, Lock) {
 async fn a_late_default_that_was_removed_is_not_put_back() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("second");
-    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    save_under_an_unread_default(&standin, &home).await;
     run(&standin, &home, async |store| {
         let (version, lock) = settled_lock(store, &home).await;
         assert!(lock.retention.is_some());
@@ -179,7 +167,7 @@ async fn a_late_default_that_was_removed_is_not_put_back() {
 async fn a_file_gets_that_default_although_the_settings_are_changed_first() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("second");
-    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    save_under_an_unread_default(&standin, &home).await;
     let site = Site::Sqlite(home.join("catalogue.sqlite"));
     site.run_sql("UPDATE head SET unlocked_from = 0").unwrap();
     run(&standin, &home, async |store| {
@@ -197,7 +185,7 @@ async fn a_file_gets_that_default_although_the_settings_are_changed_first() {
 async fn a_change_of_retention_that_comes_before_that_default_is_judged_against_it() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("second");
-    save_under_an_unread_default(&standin, folder.path(), &home).await;
+    save_under_an_unread_default(&standin, &home).await;
     let no_pass = "UPDATE head SET unlocked_from = 0";
     Site::Sqlite(home.join("catalogue.sqlite")).run_sql(no_pass).unwrap();
     run(&standin, &home, async |store| {
@@ -216,7 +204,7 @@ async fn a_change_of_retention_that_comes_before_that_default_is_judged_against_
 #[tokio::test]
 async fn a_file_gets_that_default_although_the_catalogue_is_lost_again_first() {
     let (standin, folder) = start(3).await;
-    save_under_an_unread_default(&standin, folder.path(), &folder.path().join("second")).await;
+    save_under_an_unread_default(&standin, &folder.path().join("second")).await;
     let home = folder.path().join("third");
     let lock = run(&standin, &home, async |store| settled_lock(store, &home).await.1).await;
     assert!(lock.retention.is_some(), "a file has escaped its default lock");
@@ -345,12 +333,8 @@ async fn nor_does_one_that_has_recorded_all_of_that_sector_whether_or_not_it_is_
         let (standin, folder) = start(3).await;
         let home = folder.path().join("gateway");
         let lost = Box::pin(lose_the_last_sector(&standin, &home, async |_| ())).await;
-        let options = match is_given_up {
-            true => Options { lost_sectors: vec![lost], ..options_in(&home) },
-            false => Options { serve_incomplete_after_s: Some(0), ..options_in(&home) },
-        };
-        run_with(&standin, options, async |store| {
-            assert_eq!(store.reads.incomplete(), None);
+        let lost_sectors = Vec::from_iter(is_given_up.then_some(lost));
+        run_with(&standin, Options { lost_sectors, ..options_in(&home) }, async |store| {
             assert_eq!(contents(store, &["file"]).await.0, [Some(b"some bytes".to_vec())]);
         })
         .await;

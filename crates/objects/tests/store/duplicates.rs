@@ -135,9 +135,7 @@ async fn a_restart_after_a_copy_does_not_search_for_its_source() {
 
     standin.kill(dead.as_ref().unwrap()).await;
     standin.change(|world| world.sectors.get_mut(&source).unwrap().nodes.fill(dead.unwrap()));
-    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
-    run_with(&standin, hasty, async |store| {
-        assert!(store.reads.incomplete().is_none(), "a whole catalogue is called incomplete");
+    run(&standin, &home, async |store| {
         assert_eq!(contents(store, &["other"]).await.0, [Some(b"more bytes".to_vec())]);
     })
     .await;

@@ -4,7 +4,7 @@ use metadata::names::Name;
 use protocol::Window;
 
 use super::doubts::{copy_files, save_and_hide};
-use super::renewals::{claim_of, until};
+use super::renewals::claim_of;
 use super::*;
 
 const SOURCE: &[u8] = b"more bytes";
@@ -24,31 +24,25 @@ async fn give_up_a_source_once(standin: &StandIn, folder: &Path) -> Receipt {
     let source = save_a_source(standin, &folder.join("first")).await;
     let sector = source.claim.record.place.sector;
     standin.change(|world| _ = world.lost.insert(sector));
-    run_with(standin, without(sector, &folder.join("second")), async |store| {
-        assert_eq!(store.reads.incomplete(), None);
-    })
-    .await;
+    run_with(standin, without(sector, &folder.join("second")), async |_| ()).await;
     standin.change(|world| world.lost.clear());
     source
 }
 
-/// Saves "file", and replaces it with a copy that shares the source's piece.
+/// Saves "file", and replaces it with a copy of the source.
 async fn replace_with_a_copy(standin: &StandIn, home: &Path, source: Receipt) {
     run(standin, home, async |store| {
         write(store, "file", fixtures::file(), Some(b"some bytes")).await;
-        let sector = source.claim.record.place.sector;
         let (content, name) = (Content::Copy(Box::new(source)), fixtures::bucket().key("file"));
         let (copy, owner) =
             (Write { content, ..Write::bare(name, fixtures::file()) }, Authority::default());
         store.writes.write(copy, &owner).await.unwrap().outcome().await.unwrap().unwrap();
-        assert_eq!(claim_of(store, "file").await.pieces[0].place.sector, sector);
     })
     .await;
 }
 
-/// For a gateway that does not wait for its gaps, and may give stale answers.
 fn without(sector: SectorId, home: &Path) -> Options {
-    Options { lost_sectors: vec![sector], serve_incomplete_after_s: Some(0), ..options_in(home) }
+    Options { lost_sectors: vec![sector], ..options_in(home) }
 }
 
 /// Has nobody answer for a sector, and gives the nodes that did.
@@ -62,7 +56,7 @@ fn take_away(standin: &StandIn, sector: SectorId) -> [Peer; 3] {
     nodes
 }
 
-/// Rebuilds while the sector's nodes are away, and gives what a key holds once they are back.
+/// Rebuilds while the sector's nodes are away, and gives the newest version of a key once they are back.
 async fn rebuild_in_an_outage(
     standin: &StandIn,
     (sector, home): (SectorId, &Path),
@@ -71,12 +65,13 @@ async fn rebuild_in_an_outage(
 ) -> Option<Vec<u8>> {
     let nodes = take_away(standin, sector);
     for _ in 0..starts {
-        run_with(standin, without(sector, home), async |_| ()).await;
+        why_closed(standin, without(sector, home)).await;
     }
     standin.change(|world| world.sectors.get_mut(&sector).unwrap().nodes = nodes);
     run_with(standin, without(sector, home), async |store| {
-        until("the gaps close", async || store.reads.incomplete().is_none()).await;
-        contents(store, &[key]).await.0.remove(0)
+        let newest = store.reads.peek_version(&fixtures::bucket().key(key), None).await.unwrap()?;
+        let bytes = store.reads.reader().read(&newest.claim, 0..newest.claim.entry.size_bytes());
+        Some(bytes.map_ok(Vec::from).try_concat().await.unwrap())
     })
     .await
 }
@@ -96,7 +91,7 @@ async fn a_later_rebuild_keeps_a_listed_sectors_files_while_its_nodes_are_away()
 }
 
 #[tokio::test]
-async fn it_keeps_a_later_copy_that_shares_a_piece_there_too() {
+async fn it_keeps_a_later_copy_of_such_a_file_too() {
     let (standin, folder) = start(3).await;
     let source = give_up_a_source_once(&standin, folder.path()).await;
     let (sector, home) = (source.claim.record.place.sector, folder.path().join("fourth"));
@@ -111,29 +106,35 @@ async fn it_gives_the_sector_up_once_those_nodes_are_evicted() {
     let sector = give_up_a_source_once(&standin, folder.path()).await.claim.record.place.sector;
     take_away(&standin, sector);
     standin.change(|world| _ = world.evicted.insert(world.sectors[&sector].nodes[0].key));
-    run_with(&standin, without(sector, &folder.path().join("third")), async |store| {
-        assert_eq!(store.reads.incomplete(), None);
-    })
-    .await;
+    run_with(&standin, without(sector, &folder.path().join("third")), async |_| ()).await;
 }
 
-/// See `journal/open-copy-lost-after-its-sector.md`.
 #[tokio::test]
-#[should_panic(expected = "a hidden file is not in doubt")]
-async fn a_later_copy_that_is_lost_with_its_piece_leaves_the_file_that_it_replaced_in_doubt() {
+async fn it_does_not_for_a_read_that_failed_because_they_went_away() {
+    let (standin, folder) = start(3).await;
+    let source = save_a_source(&standin, &folder.path().join("first")).await;
+    let sector = source.claim.record.place.sector;
+    standin.change(|world| {
+        world.lost.insert(sector);
+        world.absent.insert(world.sectors[&sector].nodes[0].key);
+    });
+    why_closed(&standin, without(sector, &folder.path().join("second"))).await;
+}
+
+#[tokio::test]
+async fn a_second_loss_in_that_sector_undoes_no_later_copy() {
     let (standin, folder) = start(3).await;
     let source = give_up_a_source_once(&standin, folder.path()).await;
     let (sector, home) = (source.claim.record.place.sector, folder.path().join("fourth"));
     replace_with_a_copy(&standin, &folder.path().join("third"), source).await;
     take_away(&standin, sector);
     standin.change(|world| _ = world.lost.insert(sector));
-    let options = Options { lost_sectors: vec![sector], ..options_in(&home) };
-    run_with(&standin, options, assert_is_doubted).await;
+    let found =
+        run_with(&standin, without(sector, &home), async |it| contents(it, &["file"]).await.0);
+    assert_eq!(found.await, [Some(SOURCE.to_vec())], "the file that the copy replaced is back");
 }
 
-/// See `journal/bug-listed-sector-lost-sound-files.md`.
 #[tokio::test]
-#[should_panic(expected = "a sound file was dropped")]
 async fn a_rebuild_keeps_them_although_nothing_says_that_the_sector_was_given_up_before() {
     let (standin, folder) = start(3).await;
     let source = save_a_source(&standin, &folder.path().join("first")).await;
@@ -152,8 +153,7 @@ async fn a_doubt_outlasts_both_the_lost_sector_and_the_usage_file() {
         Options { lost_sectors: vec![sector], ..options_in(&folder.path().join("second")) };
     run_with(&standin, options, async |store| {
         let copy = Name::of_usage(Window(0));
-        let is_saved = async || store.reads.peek_version(&copy, None).await.unwrap().is_some();
-        until("a copy of the usage file", is_saved).await;
+        assert!(store.reads.peek_version(&copy, None).await.unwrap().is_some());
         write(store, "later", fixtures::file(), Some(SOURCE)).await;
     })
     .await;
@@ -166,17 +166,56 @@ async fn a_doubt_outlasts_both_the_lost_sector_and_the_usage_file() {
     .await;
 }
 
-/// See `journal/bug-doubt-ended-with-its-sector.md`.
 #[tokio::test]
-#[should_panic(expected = "a hidden file is not in doubt")]
-async fn so_does_one_of_which_no_copy_could_be_saved() {
+async fn a_gateway_opens_only_once_it_has_saved_that_doubt() {
+    let (standin, folder) = start(3).await;
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let (options, pads) =
+        (without(sector, &folder.path().join("second")), standin.world.borrow().free_pads);
+    standin.change(|world| world.free_pads = 0);
+    for _restart in 0..2 {
+        let why = why_closed(&standin, options.clone()).await;
+        assert!(why.contains("must save a record"), "{why}");
+    }
+    let make_room = async || standin.change(|world| world.free_pads = pads);
+    run_once_mended(&standin, options, make_room, assert_is_doubted).await;
+}
+
+/// A gateway that stays closed charges for no renewal, so the file's paid time ends with the sector.
+#[tokio::test]
+async fn if_it_never_does_then_the_file_is_doubted_for_its_age() {
     let (standin, folder) = start(3).await;
     let tenants = folder.path().join("kept");
     copy_files(folder.path(), &tenants);
     let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
     standin.change(|world| world.free_pads = 0);
-    run_with(&standin, without(sector, &folder.path().join("second")), async |_| ()).await;
-    standin.change(|world| _ = world.forgotten.insert(sector));
+    why_closed(&standin, without(sector, &folder.path().join("second"))).await;
+    end_only(&standin, sector);
     copy_files(&tenants, folder.path());
     run(&standin, &folder.path().join("third"), assert_is_doubted).await;
+}
+
+/// The copy is large enough to have a segment of its own, which no other read would touch.
+#[tokio::test]
+async fn a_rebuild_stays_closed_while_it_cannot_read_the_copy_with_that_doubt() {
+    let (standin, folder) = start(6).await;
+    let tenants = folder.path().join("kept");
+    copy_files(folder.path(), &tenants);
+    let sector = save_and_hide(&standin, folder.path(), "file", Kind::Deletion).await;
+    let mut large = catalogue::Statement::default();
+    large.lost_sectors.extend((0..standin::SEGMENT_BYTES as u64 / 4).map(|it| SectorId(it + 1000)));
+    let usage = format!("usage-{}.json", SecretKey::from_seed([7; 32]).public());
+    std::fs::write(folder.path().join(usage), serde_json::to_vec(&large).unwrap()).unwrap();
+    let copy = run_with(&standin, without(sector, &folder.path().join("second")), async |store| {
+        store.reads.peek_version(&Name::of_usage(Window(0)), None).await.unwrap().unwrap().claim
+    })
+    .await;
+    standin.change(|world| _ = world.forgotten.insert(sector));
+    copy_files(&tenants, folder.path());
+    let piece = copy.pieces[0].place.sector;
+    let nodes = take_away(&standin, piece);
+    let come_back =
+        async || standin.change(|world| world.sectors.get_mut(&piece).unwrap().nodes = nodes);
+    let options = options_in(&folder.path().join("third"));
+    run_once_mended(&standin, options, come_back, assert_is_doubted).await;
 }

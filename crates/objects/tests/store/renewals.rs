@@ -22,7 +22,8 @@ pub(super) fn make_due(standin: &StandIn) -> Window {
 
 /// Puts a renewal of the bucket in flight for good, so that no other can begin.
 pub(super) fn block_charges(home: &Path) {
-    let sql = "INSERT INTO intents VALUES (1, 0, 'lab', '', CAST('runs' AS BLOB), x'', 0, 0, 0, 0)";
+    let sql =
+        "INSERT INTO intents VALUES (1, 0, 'lab', '', CAST('runs' AS BLOB), x'', 0, 0, 0, 0, 0)";
     Site::Sqlite(home.join("catalogue.sqlite")).run_sql(sql).unwrap();
 }
 

@@ -45,7 +45,6 @@ async fn an_unclosed_lane_holds_up_only_the_writes_that_an_intact_catalogue_had_
 
     starts(run_witnessed(&standin, options_in(&home), Witness::of(&owner), async |store| {
         write(store, "new", fixtures::file(), Some(b"new")).await;
-        assert_eq!(store.reads.incomplete(), None);
         let found = contents(store, &["old", "new", "unanswered"]).await.0;
         assert_eq!(found, [Some(b"old".to_vec()), Some(b"new".to_vec()), None]);
 
@@ -57,7 +56,7 @@ async fn an_unclosed_lane_holds_up_only_the_writes_that_an_intact_catalogue_had_
 }
 
 #[tokio::test]
-async fn a_rebuild_takes_an_unclosed_lane_for_unread_and_finds_its_files_once_it_closes() {
+async fn a_rebuild_waits_for_an_unclosed_lane_and_finds_its_files_once_it_closes() {
     let (standin, folder) = start(6).await;
     let claim = run(&standin, &folder.path().join("first"), async |store| {
         write(store, "", Kind::Bucket, None).await;
@@ -71,12 +70,9 @@ async fn a_rebuild_takes_an_unclosed_lane_for_unread_and_finds_its_files_once_it
 
     let options = options_in(&folder.path().join("second"));
     // Nothing shows yet that the sector is lost, whatever the operator says.
-    let hasty = Options { serve_incomplete_after_s: Some(0), lost_sectors: vec![piece], ..options };
-    starts(run_with(&standin, hasty, async |store| {
-        assert!(store.reads.incomplete().is_some(), "a saved file would be called absent");
-        write(store, "new", fixtures::file(), Some(b"new")).await;
-        standin.change(|world| _ = world.sectors.insert(piece, closed));
-        until("the gap closes", async || store.reads.incomplete().is_none()).await;
+    let options = Options { lost_sectors: vec![piece], ..options };
+    let close = async || standin.change(|world| _ = world.sectors.insert(piece, closed));
+    starts(run_once_mended(&standin, options, close, async |store| {
         assert!(contents(store, &["file"]).await.0 == [Some(BYTES.to_vec())], "a file is lost");
     }))
     .await;
@@ -127,18 +123,13 @@ async fn a_catalogue_that_has_all_of_a_dead_lane_is_complete_once_that_has_close
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
     let dead = dead_lane(&standin, &home).await;
-    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
-    run_with(&standin, hasty, async |store| {
-        assert!(store.reads.incomplete().is_some());
-        standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
-        until("the gap closes", async || store.reads.incomplete().is_none()).await;
-    })
-    .await;
+    let close = async || standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
+    starts(run_once_mended(&standin, options_in(&home), close, async |_| ())).await;
 }
 
 /// See `journal/bug-absent-lane-stops-uploads.md`.
 #[tokio::test]
-#[should_panic(expected = "an unused lane makes a whole catalogue incomplete")]
+#[should_panic(expected = "an unused lane keeps the gateway closed")]
 async fn an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
@@ -147,14 +138,15 @@ async fn an_unused_lane_that_cannot_close_hides_no_file_after_a_reboot() {
         let unused = world.sectors.iter().filter(|(_, it)| it.batches.is_empty());
         world.held_back.extend(unused.map(|(id, _)| id));
     });
-    let hasty = Options { serve_incomplete_after_s: Some(0), ..options_in(&home) };
-    let incomplete =
-        starts(run_with(&standin, hasty, async |store| store.reads.incomplete())).await;
-    assert_eq!(incomplete, None, "an unused lane makes a whole catalogue incomplete");
-}
-
-fn hasty(home: &Path) -> Options {
-    Options { serve_incomplete_after_s: Some(0), ..options_in(home) }
+    let is_closed = async |store: &Store, opened: &Notify| {
+        tokio::select! {
+            () = opened.notified() => Some(false),
+            () = until("a reason", async || store.why_closed().is_some()) => Some(true),
+        }
+    };
+    let (options, registry) = (options_in(&home), &mut Registry::default());
+    let is_closed = run_in_two_steps(&standin, options, None, registry, is_closed, async |_| false);
+    assert!(!is_closed.await, "an unused lane keeps the gateway closed");
 }
 
 #[tokio::test]
@@ -162,26 +154,19 @@ async fn a_catalogue_that_has_all_of_a_closed_lane_stays_complete_after_a_restar
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
     let dead = dead_lane(&standin, &home).await;
-    run_with(&standin, hasty(&home), async |store| {
-        standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
-        until("the gap closes", async || store.reads.incomplete().is_none()).await;
-    })
-    .await;
-    let incomplete = run_with(&standin, hasty(&home), async |store| store.reads.incomplete());
-    assert_eq!(incomplete.await, None, "the gap has opened again");
+    let close = async || standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
+    starts(run_once_mended(&standin, options_in(&home), close, async |_| ())).await;
+    starts(run(&standin, &home, async |_| ())).await;
 }
 
-/// See `journal/bug-absent-lane-stops-uploads.md`.
 #[tokio::test]
-#[should_panic(expected = "it has forgotten that it had all of the lane")]
 async fn so_does_one_that_was_restarted_before_the_lane_closed() {
     let (standin, folder) = start(3).await;
     let home = folder.path().join("gateway");
     let dead = dead_lane(&standin, &home).await;
-    run_with(&standin, hasty(&home), async |_| ()).await;
+    why_closed(&standin, options_in(&home)).await;
     standin.change(|world| world.sectors.get_mut(&dead).unwrap().open = false);
-    let incomplete = run_with(&standin, hasty(&home), async |store| store.reads.incomplete());
-    assert_eq!(incomplete.await, None, "it has forgotten that it had all of the lane");
+    starts(run(&standin, &home, async |_| ())).await;
 }
 
 #[tokio::test]
@@ -204,13 +189,13 @@ async fn a_lane_that_was_read_back_in_part_is_not_taken_for_one_that_the_catalog
     let sector = receipts.remove(shared).claim.record.place.sector;
 
     // This is what a start leaves if it is stopped while the lane is unclosed and one file is unread.
-    let options = hasty(&second);
+    let options = options_in(&second);
     let catalogue = Catalogue::open(Site::Sqlite(second.join("catalogue.sqlite"))).await.unwrap();
     let post = second.display().to_string();
     let newcomer = Newcomer { owner: "us".into(), post, folders: String::new() };
     let earlier = catalogue.join(newcomer).await.unwrap().unwrap();
     catalogue.claim_sector(earlier, sector).await.unwrap();
-    let gap = Gap { sector, segments: 0..1, floor: SectorId(0), horizon: None };
+    let gap = Gap::new(sector, 0..1, SectorId(0));
     catalogue.add_gaps(&[gap]).await.unwrap();
     for receipt in receipts {
         catalogue.record(Arc::new(receipt)).await.unwrap();
@@ -218,6 +203,5 @@ async fn a_lane_that_was_read_back_in_part_is_not_taken_for_one_that_the_catalog
     drop(catalogue);
 
     standin.change(|world| _ = world.lost.insert(sector));
-    let incomplete = run_with(&standin, options, async |store| store.reads.incomplete()).await;
-    assert!(incomplete.is_some(), "a saved file would be called absent");
+    why_closed(&standin, options).await;
 }

@@ -16,7 +16,7 @@ use objects::{Content, Failure, Options, Part, Plan, Query, Store, Write};
 use protocol::{Retention, RetentionMode, UnixTime};
 use tenants::{Access, Authority, Scope};
 
-use crate::doubts::{copy_files, save_and_hide};
+use crate::doubts::copy_files;
 use crate::renewals::{claim_of, until};
 use crate::{contents, options_in, run, run_with, run_witnessed, start, write};
 
@@ -41,10 +41,14 @@ async fn send(store: &Store, place: (Serial, i32), bytes: &[u8]) {
 }
 
 async fn complete(store: &Store, upload: Serial) -> Result<(), Failure> {
+    complete_with(store, upload, Lock::default()).await
+}
+
+async fn complete_with(store: &Store, upload: Serial, lock: Lock) -> Result<(), Failure> {
     let parts = store.reads.parts(upload).await.unwrap();
     let size_bytes = parts.values().map(|part| part.size_bytes).sum();
     let bodies = parts.iter().map(|(number, part)| store.writes.part_body(upload, *number, part));
-    let kind = Kind::File(File { size_bytes, upload: Some(upload), ..File::default() });
+    let kind = Kind::File(File { size_bytes, lock, upload: Some(upload), ..File::default() });
     let write = Write { content: Content::Staged(bodies.collect()), ..Write::bare(name(), kind) };
     store.writes.write(write, &Authority::default()).await?.outcome().await.unwrap().map(drop)
 }
@@ -247,10 +251,6 @@ async fn the_md5_of_an_older_sse_c_file_is_hidden_after_a_restart() {
     assert!(headers.iter().all(|(_, value)| value != md5), "the MD5 is in the clear");
 }
 
-fn hasty(home: &Path) -> Options {
-    Options { serve_incomplete_after_s: Some(0), ..options_in(home) }
-}
-
 fn with_default(mode: RetentionMode, days: i32) -> Kind {
     let object_lock = Some(BucketLock { default: Some((mode, lock::Period::Days(days))) });
     Kind::Settings(Settings { object_lock, ..Settings::default() }.into())
@@ -266,42 +266,28 @@ fn limited_key(store: &Store, access: Access) -> (Authority, String) {
 #[tokio::test]
 async fn a_late_default_counts_from_the_completion_of_a_long_upload() {
     let (standin, folder) = start(3).await;
-    save_and_hide(&standin, folder.path(), "", with_default(RetentionMode::Compliance, 3)).await;
-    let home = folder.path().join("second");
-    run_with(&standin, hasty(&home), async |store| {
+    let home = folder.path().join("gateway");
+    let site = Site::Sqlite(home.join("catalogue.sqlite"));
+    let completed_ms = now_ms();
+    run(&standin, &home, async |store| {
+        write(store, "", with_default(RetentionMode::Compliance, 3), None).await;
+        site.run_sql("UPDATE settings SET tenant = 'hidden'").unwrap();
         let upload = begin(store).await;
         send(store, (upload, 1), b"more bytes").await;
-        let completed_ms = now_ms();
         let earlier = format!("UPDATE uploads SET started_ms = {}", completed_ms - 2 * DAY_MS);
         let sql = format!("{earlier}; UPDATE versions SET modified_ms = 0");
         Site::Sqlite(home.join("catalogue.sqlite")).run_sql(&sql).unwrap();
-        complete(store, upload).await.unwrap();
-        standin.change(|world| world.lost.clear());
-
+        // Release 0.2.1 gave a file this lock while its bucket's settings were unread.
+        complete_with(store, upload, Lock { is_default: true, ..Lock::default() }).await.unwrap();
+    })
+    .await;
+    site.run_sql("UPDATE settings SET tenant = 'lab'; UPDATE head SET unlocked_from = 1").unwrap();
+    run(&standin, &home, async |store| {
         let file = store.reads.version(&name(), None).await.unwrap().unwrap();
         assert_eq!(file.metadata.modified_ms, completed_ms - 2 * DAY_MS);
         let until_ms = async || store.reads.lock(file.id).await.unwrap().until_ms();
         until("the lock", async || until_ms().await > 0).await;
         assert!(until_ms().await >= completed_ms + 3 * DAY_MS, "the lock is short");
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn an_upload_that_an_unread_sector_may_have_ended_is_not_offered_for_resuming() {
-    let (standin, folder) = start(3).await;
-    run(&standin, &folder.path().join("first"), begin).await;
-    save_and_hide(&standin, folder.path(), "other", fixtures::file()).await;
-    shell(folder.path(), "mkdir second; cp -r first/uploads second");
-    run_with(&standin, hasty(&folder.path().join("second")), async |store| {
-        let listed = async || {
-            let page = store.reads.list_uploads(Query::all(name().bucket)).await.unwrap();
-            Vec::from_iter(page.items.into_iter().map(|it| it.serial))
-        };
-        let new = begin(store).await;
-        assert_eq!(listed().await, [new]);
-        standin.change(|world| world.lost.clear());
-        until("the older upload", async || listed().await.len() == 2).await;
     })
     .await;
 }
@@ -393,9 +379,7 @@ async fn an_old_catalogue_offers_no_aborted_upload_whether_or_not_the_abort_is_g
     }
 }
 
-/// See `journal/bug-upload-returned-with-a-lost-sector.md`.
 #[tokio::test]
-#[should_panic(expected = "an aborted upload was completed, given up: true")]
 async fn nor_does_it_complete_one_for_a_client_that_still_has_its_id() {
     for is_given_up in [false, true] {
         let (standin, folder) = start(3).await;

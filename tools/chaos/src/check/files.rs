@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::Finding;
 use super::history::histories;
 use crate::Record;
-use crate::record::{Fact, Got, Outcome};
+use crate::record::{Got, Outcome};
 
 /// Each receipt is valid for bytes that were sent, and names three commitments on three nodes.
 pub(super) fn saved_has_a_receipt(record: &Record) -> Finding {
@@ -28,20 +28,12 @@ pub(super) fn saved_has_a_receipt(record: &Record) -> Finding {
     finding
 }
 
-/// Once a write is acknowledged, or has been seen, nothing older is seen again. A gateway whose
-/// catalogue is incomplete may show an older version if it marks the answer, but may not call a
-/// file absent.
+/// Once a write is acknowledged, or has been seen, nothing older is seen again.
 pub(super) fn saved_stays(record: &Record) -> Finding {
     let mut finding = Finding::default();
     for history in histories(record) {
         for (sighting, newer) in history.overtaken() {
-            let mut stale =
-                record.aftermath.facts.iter().filter(|it| it.1 == Fact::NamesMayBeStale);
-            let is_excused = matches!(sighting.read.got, Got::Bytes { is_marked: true, .. })
-                && stale.any(|(during, _)| during.contains(&sighting.read.during.end));
-            finding.expect(newer.is_none() || is_excused, || {
-                format!("{:?} came after {newer:?}", sighting.read)
-            });
+            finding.expect(newer.is_none(), || format!("{:?} came after {newer:?}", sighting.read));
         }
     }
     finding

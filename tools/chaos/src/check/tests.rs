@@ -33,7 +33,7 @@ fn read(at_ms: u64, got: Got) -> Read {
 
 fn bytes(content: Content, sent: Range<u64>, whole: bool) -> Got {
     let (size_bytes, digest) = (sent.end - sent.start, digest(&content.slice(sent)));
-    Got::Bytes { range: ALWAYS, size_bytes, digest, whole, is_marked: false }
+    Got::Bytes { range: ALWAYS, size_bytes, digest, whole }
 }
 
 fn all_of(content: Content) -> Got {
@@ -221,14 +221,6 @@ fn exit_under_a_changed_rule(record: &mut Record, member: Member) {
     record.exits.push(Exit { during: 1..9, member, status: "exit status: 1".into() });
 }
 
-fn read_stale_with_a_mark(record: &mut Record, fact: Fact) {
-    know(record, fact);
-    overwrite(record, Outcome::Saved, &[OLD]);
-    if let Some(Read { got: Got::Bytes { is_marked, .. }, .. }) = record.reads.last_mut() {
-        *is_marked = true;
-    }
-}
-
 fn batch(first_page: u32, hash: u8) -> Batch {
     Batch { first_page, pages: 2, hash: DataRoot([hash; 32]) }
 }
@@ -327,11 +319,9 @@ const CASES: &[Case] = &[
     ("", |r| delete_on_condition(r, true, 1)),
     ("1_applied_once", |r| delete_on_condition(r, true, 0)),
     ("1_applied_once", |r| delete_on_condition(r, false, 1)),
-    ("", |r| read_stale_with_a_mark(r, Fact::NamesMayBeStale)),
-    ("1_saved_stays", |r| { know(r, Fact::NamesMayBeStale); overwrite(r, Outcome::Saved, &[OLD]) }),
-    ("1_saved_stays", |r| read_stale_with_a_mark(r, Fact::NothingIsProved)),
+    ("1_saved_stays", |r| overwrite(r, Outcome::Saved, &[OLD])),
     ("1_charges_stand", |r| r.aftermath.balances = Some([Credits(1), Credits(2)])),
-    ("1_saved_stays", |r| { know(r, Fact::NamesMayBeStale); r.reads.push(read(30, Got::Absent)) }),
+    ("1_saved_stays", |r| r.reads.push(read(30, Got::Absent))),
     ("", |r| exit_under_a_changed_rule(r, Member::Verifier(0))),
     ("5_unharmed_keeps_running", |r| exit_under_a_changed_rule(r, Member::Node(0))),
     ("", |r| know(r, Fact::OnlyRead(0))),

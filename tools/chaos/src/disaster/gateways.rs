@@ -1,7 +1,5 @@
 //! Disasters at the gateway: one that lies, and one that must rebuild its catalogue from too little.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Context, Result, ensure};
 use client::s3::S3;
 use http_body_util::{BodyExt, Full};
@@ -17,7 +15,7 @@ use rig::{Process, Setup, wait_for};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
-use super::owner::{BUCKET, File, Route, url_of};
+use super::owner::{BUCKET, Route, url_of};
 use super::scene::Scene;
 use crate::harm::{Ailment, Loss};
 use crate::record::{Fact, Outcome, Renewal};
@@ -92,41 +90,20 @@ async fn respond(
     Ok(response.body(answer.bytes().await?.into())?)
 }
 
-/// The rebuild is interrupted once. When the dark sector's nodes return, so must its files.
+/// The rebuild is interrupted once. No answer may be stale meanwhile, and when the dark sector's nodes
+/// return, so must every file.
 pub(super) async fn rebuild_with_a_dark_sector(mut scene: Scene<'_>) -> Result<()> {
     let file = scene.files.choose(&mut scene.dice).context("no files")?;
     let dark_nodes = scene.holders(file.receipt.claim.record.place.sector).await?;
     let killed = scene.kill_nodes(&dark_nodes)?;
-    let mut dark_sectors = BTreeSet::new();
-    for sector in scene.files.iter().flat_map(File::sectors).collect::<BTreeSet<_>>() {
-        if scene.holders(sector).await?.iter().all(|node| dark_nodes.contains(node)) {
-            dark_sectors.insert(sector);
-        }
-    }
-    scene.assert(Fact::NamesMayBeStale);
-    // Unless its operator allows stale answers, a gateway would serve none of the older files.
-    let profile = &scene.stage.profile;
-    let wait = profile.window() * profile.repair_after + profile.grace();
-    let allow_stale = |after_s| {
-        move |process: &mut Process| {
-            let config = gateway::Config { serve_incomplete_after_s: after_s, ..process.config() };
-            process.write_config(&config);
-        }
-    };
     scene.inflict(scene.gateways(), Ailment::Emptied(Loss::Data))?;
     scene.wait(scene.stage.profile.window() * 2).await?;
     for gateway in scene.gateways() {
-        scene.stage.machines.restart(gateway, allow_stale(Some(wait.as_secs() as u32)))?;
+        scene.stage.machines.restart(gateway, |_| ())?;
     }
-    let mut others = scene.files.clone();
-    others.retain(|file| file.sectors().is_disjoint(&dark_sectors));
-    scene.retrieve(&others, Route::Gateway).await?;
+    scene.wait(scene.stage.profile.window() * 2).await?;
     scene.stage.machines.lift(killed)?;
-    scene.retrieve_all(Route::Gateway).await?;
-    for gateway in scene.gateways() {
-        scene.stage.machines.restart(gateway, allow_stale(None))?;
-    }
-    Ok(())
+    scene.retrieve_all(Route::Gateway).await
 }
 
 /// The storm's network keeps files for days, so this takes a second one whose terms are short.

@@ -73,13 +73,21 @@ impl Network {
 
     pub(crate) fn answer(&mut self, peer: PublicKey, name: &str, request: &[u8]) -> Reply {
         let request = Request { name, bytes: request };
-        let reply =
-            match self.ledger.committee().verifiers.iter().position(|it| it.peer.key == peer) {
-                Some(seat) => {
+        let reply = match self
+            .ledger
+            .committee()
+            .verifiers
+            .iter()
+            .position(|it| it.peer.key == peer)
+        {
+            Some(seat) => {
+                let locate = || verifiers::locate(&self.ledger, &self.nodes.lost, request);
+                locate().or_else(|| {
                     self.verifiers.answer(seat, &self.ledger, &self.lanes, &mut self.pool, request)
-                }
-                None => self.nodes.answer(peer, &self.ledger, &mut self.lanes, request),
-            };
+                })
+            }
+            None => self.nodes.answer(peer, &self.ledger, &mut self.lanes, request),
+        };
         reply.unwrap_or_else(|| panic!("no model answers {name}"))
     }
 

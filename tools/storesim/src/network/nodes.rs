@@ -25,7 +25,7 @@ const LATE_SEAL_TICKS: u32 = 2;
 pub(crate) struct Nodes {
     /// While they are, nothing can be read.
     pub(crate) are_away: bool,
-    /// No node has these, although the verifiers have not noticed.
+    /// No node has these. The ledger knows that only when it is asked where they are.
     pub(crate) lost: Vec<SectorId>,
     keys: Vec<SecretKey>,
     bytes: BTreeMap<DataRoot, Bytes>,

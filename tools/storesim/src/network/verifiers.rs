@@ -17,7 +17,9 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, ReadClock, Submit,
 };
 use protocol::threshold::{NetworkSignature, SignatureShare};
-use protocol::{Action, Finding, ReplicaId, Scope, SecretKey, Statement, UnixTime, Vote};
+use protocol::{
+    Action, Finding, ReplicaId, Scope, SecretKey, SectorId, SegmentSet, Statement, UnixTime, Vote,
+};
 use sim::founding;
 
 use super::{Lanes, Pool, Reply, Request};
@@ -88,7 +90,6 @@ impl Verifiers {
             question::<LeaseOf>,
             question::<UnheededBefore>,
             question::<RulesInForce>,
-            question::<Locate>,
             question::<SectorsOf>,
             question::<LossesOf>,
             question::<DirectoryChanges>,
@@ -139,6 +140,18 @@ where
     Ledger: Answers<Q>,
 {
     request.hold(|question: Q| ledger.answer(&question).map(Some))
+}
+
+/// Real verifiers would have failed to read the `lost` sectors from each holder, and recorded that.
+pub(super) fn locate(ledger: &Ledger, lost: &[SectorId], request: Request) -> Option<Reply> {
+    request.hold(|question: Locate| {
+        let mut found = ledger.answer(&question)?;
+        if let Some(sector) = found.as_mut().filter(|it| lost.contains(&it.id)) {
+            let all = SegmentSet::first(sector.segments);
+            sector.seats.iter_mut().chain(&mut sector.retired).for_each(|it| it.unreadable = all);
+        }
+        Some(Some(found))
+    })
 }
 
 fn clock() -> UnixTime {
