@@ -169,6 +169,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Files fell due and were not renewed. The log names their tenant and says why. If it lacks credit, tell it before the grace period ends."
+      - alert: SilentSectorIsRenewed
+        expr: increase(renewal_silent_sectors_total[1d]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway pays for a sector in which no replica passes, and which would keep a rebuild closed. Its log names the nodes: start them, or evict those that are gone for good."
       - alert: GatewayFailsRequests
         expr: >
           sum by (instance) (rate(s3_response_seconds_count{status=~"5.."}[5m]))

@@ -12,6 +12,6 @@
 
 **The cost.** If an evicted node returns after that sector's term, a receipt that names only that sector does not read the file. The lab needs a new one from its gateway.
 
-**What remains.** Dead nodes that nobody evicts still keep the sector renewed. Nothing tells them from nodes that are away, and ending the sector would break receipts that read again once those return. `nor_is_it_if_its_nodes_are_dead_and_nobody_evicts_them` is expected to fail.
+**What remains.** Dead nodes that nobody evicts still keep the sector renewed. Nothing tells them from nodes that are away, and ending the sector would break receipts that read again once those return. So that is a limit, and each such renewal raises the alert `SilentSectorIsRenewed`. The test is `a_place_whose_nodes_are_silent_and_not_evicted_is_renewed_with_an_alert`.
 
 The tester's script no longer reaches this fix. Under rules 11 the node that has left [offers its copy](bug-departed-node-was-no-source.md), so the sector is repaired and the gateway rescues nothing. When the script waits for that repair instead, the later rebuild is complete.

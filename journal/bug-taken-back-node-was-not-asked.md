@@ -10,4 +10,4 @@
 
 **The tests** are `readers_go_on_asking_a_node_that_had_left_once_it_is_a_member_again` and `a_node_that_has_left_and_is_a_member_again_is_kept`. In the tester's script no read failed after the node's first three seconds.
 
-**The cost.** The gateway's rescue goes on too, so it can pay to save files again whose sectors the ledger is also repairing. It did so for about 29 of 150 files in that script.
+**The cost, and its fix.** The gateway's rescue went on too, and paid to save about 29 of 150 files again whose sectors the ledger was also repairing. It now passes over the copies of a node that is a member again, and gives any other node a window in which to offer them. Deleting that part of the rescue was rejected, since it is the only help for a node that cannot reach the verifiers. The choice has a unit test, and the tester's script was not run again.

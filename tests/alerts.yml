@@ -53,6 +53,17 @@ tests:
         exp_samples:
           - { labels: '{instance="ill", alertname="FilesAreNotRenewed"}', value: 1 }
 
+  - name: a sector that is renewed although its nodes are silent is worth a ticket
+    interval: 1m
+    input_series:
+      - { series: 'renewal_silent_sectors_total{instance="well"}', values: 0x5 }
+      - { series: 'renewal_silent_sectors_total{instance="ill"}', values: 0 0 1 1 1 1 }
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{instance="ill", alertname="SilentSectorIsRenewed"}', value: 1 }
+
   - name: a catalogue that lacks a sector is worth a page
     interval: 1m
     input_series:

@@ -38,6 +38,7 @@ pub(super) struct RenewalMetrics {
     pub(super) charged: Counter,
     pub(super) paid: Counter,
     lapsed: Counter,
+    pub(super) silent: Counter,
 }
 
 impl Retention {
@@ -293,6 +294,10 @@ impl RenewalMetrics {
         Self {
             charged: counter("renewal_charged_credits", "What tenants were charged for renewals"),
             paid: counter("renewal_paid_credits", "What the ledger took for renewing sectors"),
+            silent: counter(
+                "renewal_silent_sectors",
+                "Renewals of sectors in which no replica passes its challenges",
+            ),
             lapsed: counter(
                 "renewal_lapsed_files",
                 "Files that were not renewed when they were due",

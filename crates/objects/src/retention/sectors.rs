@@ -79,6 +79,9 @@ impl Retention {
             }
         }
 
+        for &sector in short.keys() {
+            self.warn_if_silent(sector, known).await;
+        }
         let renew =
             |(id, ends)| async move { Some((id, self.renew_sector(id, ends).await.err()?)) };
         let refused: Vec<_> =
@@ -122,6 +125,22 @@ impl Retention {
         let others = self.expiry.ends_of_other_places(version, least, known).await?;
         sectors.extend(others.into_iter().filter(|(_, ends)| *ends >= now));
         Ok(Some(sectors))
+    }
+
+    /// Nothing tells dead nodes from those that are away, so their sector is kept until they are evicted.
+    async fn warn_if_silent(&self, id: SectorId, known: &Ends) {
+        if let Ok(Some(sector)) = self.expiry.locate(id, known).await
+            && !sector.holders().any(|holder| holder.passing)
+        {
+            self.renewals.silent.inc();
+            let nodes =
+                Vec::from_iter(sector.holders().map(|it| it.node.key.to_string())).join(" ");
+            tracing::warn!(
+                sector = %id, nodes,
+                "renewing a sector in which no replica passes. It would keep a rebuild closed, so \
+                 start its nodes, or evict those that are gone for good"
+            );
+        }
     }
 
     pub(super) async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {

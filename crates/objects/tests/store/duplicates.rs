@@ -184,10 +184,9 @@ async fn a_second_place_is_renewed_while_its_nodes_are_away_but_not_once_all_are
     assert!(standin.world.borrow().sectors[&dead].ends <= first_end, "a dead sector was renewed");
 }
 
-/// See `journal/bug-dead-sector-was-renewed-for-ever.md`.
+/// Nothing tells these nodes from ones that are away. See `journal/bug-dead-sector-was-renewed-for-ever.md`.
 #[tokio::test]
-#[should_panic(expected = "a dead sector was renewed")]
-async fn nor_is_it_if_its_nodes_are_dead_and_nobody_evicts_them() {
+async fn a_place_whose_nodes_are_silent_and_not_evicted_is_renewed_with_an_alert() {
     let (standin, folder) = start(6).await;
     let home = folder.path().join("gateway");
     let (_, piece) = save(&standin, &home).await;
@@ -197,12 +196,11 @@ async fn nor_is_it_if_its_nodes_are_dead_and_nobody_evicts_them() {
     let dead = places.into_iter().find(|it| *it != own).unwrap();
     standin.change(|world| _ = world.failing.insert(dead));
     let first_end = make_due(&standin);
-    run(&standin, &home, async |_| {
-        until_all_outlast(&standin, &[own], first_end).await;
-        // It ends at once while the bug is there.
-        let renewed = standin.until(|world| world.sectors[&dead].ends > first_end);
-        _ = tokio::time::timeout(Duration::from_secs(30), renewed).await;
-    })
-    .await;
-    assert!(standin.world.borrow().sectors[&dead].ends <= first_end, "a dead sector was renewed");
+    let mut registry = Registry::default();
+    let renewed = async |_: &Store| until_all_outlast(&standin, &[own, dead], first_end).await;
+    run_measured(&standin, options_in(&home), None, &mut registry, renewed).await;
+    let mut metrics = String::new();
+    prometheus_client::encoding::text::encode(&mut metrics, &registry).unwrap();
+    let count = metrics.lines().find_map(|line| line.strip_prefix("renewal_silent_sectors_total "));
+    assert!(count.is_some_and(|count| count != "0"), "nobody is told of a dead sector");
 }
