@@ -12,8 +12,8 @@ Fewer networks on each core made that rarer, and helped to make the gate take 45
 
 ## How it works
 
-Each test has a heartbeat, which is an ordinary thread that wakes every 10 ms on the next of the test's cores, and appends the time to a shared file. After a beat, the test's clock keeps the real pace for 30 ms. Then it runs 64 times more slowly until the next beat.
-So it does not matter who wakes first after a stall, and a stall of 3 s shows as 76 ms. A process that a test pauses sees the whole pause, because the heartbeat goes on.
+Each test has a heartbeat, which is an ordinary thread that wakes every 5 ms on the next of the test's cores, and appends the time to a shared file. After a beat, the test's clock keeps the real pace for 15 ms. Then it runs 1,024 times more slowly until the next beat.
+So it does not matter who wakes first after a stall, and a stall of 3 s shows as 18 ms. A process that a test pauses sees the whole pause, because the heartbeat goes on.
 
 - **The wall clock is held up too.** Consensus times itself by it, and tests of locks and expiry count seconds on it.
 - **So the times of files are converted.** The lab's commands compare the time of a mark with the time at which they started, and would have taken old marks for new ones. The beats record what the test was shown at each real moment, so the library converts both ways.
@@ -24,7 +24,7 @@ So it does not matter who wakes first after a stall, and a stall of 3 s shows as
 
 - Go's programs (rclone, restic, mc and s5cmd) do not call the C library, and keep the real time. So do the kernel's own timers, such as TCP's and that of `timeout`, and `select`.
 - A file time that a test sets a few seconds into the future can read back differently once the real clock has passed it.
-- The clock also slows when a test's own cores are so crowded that the heartbeat waits 20 ms for one. It does not slow merely because they are all busy, so work that needs a whole core still needs cores of its own.
+- The clock also slows when a test's own cores are so crowded that the heartbeat waits 10 ms for one. It does not slow merely because they are all busy, so work that needs a whole core still needs cores of its own.
 - Four tests keep the real clock, because they race a real seal, which would go on while the clock was held up by another core. `.config/nextest.toml` names them. A stall can still fail them.
 
-`cargo xtask test --stall-every 60` stops the other tests, with all that they have started, for 3 s in every minute.
+`cargo xtask test --stall-every=60` stops the other tests, with all that they have started, for 3 s in every minute.

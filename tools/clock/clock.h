@@ -10,11 +10,11 @@
 #include <time.h>
 
 #define NS_PER_S 1000000000LL
-#define BEAT_NS 10000000LL
+#define BEAT_NS 5000000LL
 #define LEASE_NS (3 * BEAT_NS)
 // A clock that stood still would give two events one time, and work no duration.
-#define CRAWL 64
-// Enough for three hours. The file is sparse.
+#define CRAWL 1024
+// Enough for well over an hour. The file is sparse.
 #define MAX_BEATS (1 << 20)
 #define CLOCK_VARIABLE "TEST_CLOCK"
 

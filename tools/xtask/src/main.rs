@@ -117,7 +117,19 @@ fn released(program: &str) -> PathBuf {
 }
 
 fn cargo(args: &[&str]) -> Result<()> {
-    run(Command::new(env!("CARGO")).args(args))
+    run(cargo_command().args(args))
+}
+
+/// `cargo run` describes this package in our environment. The build script of `ring` watches those
+/// variables, so with them half of the workspace would be built again after each plain `cargo build`.
+fn cargo_command() -> Command {
+    let mut cargo = Command::new(env!("CARGO"));
+    let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    for name in names.filter(|it| it.starts_with("CARGO_PKG_") || it.starts_with("CARGO_MANIFEST_"))
+    {
+        cargo.env_remove(name);
+    }
+    cargo
 }
 
 fn run(command: &mut Command) -> Result<()> {

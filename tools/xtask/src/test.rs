@@ -9,7 +9,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result};
 
 use crate::stalls::run_with_stalls;
-use crate::{cargo, clients, lint, run, targets};
+use crate::{cargo, cargo_command, clients, lint, run, targets};
 
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
@@ -48,12 +48,14 @@ pub(crate) fn test(Options { names, quick, stall_every }: &Options) -> Result<()
     }
     // The whole workspace is named even for one test, so that dependencies keep their features.
     let mut run_tests = vec!["nextest", "run", "--locked", "--workspace"];
-    let targets = if names.is_empty() { <_>::default() } else { targets::with_names(names)? };
+    // Clippy checks the examples, so they need no build.
+    let all = || Ok(["--tests".into()].into());
+    let targets = if names.is_empty() { all() } else { targets::with_names(names) }?;
     run_tests.extend(targets.iter().map(String::as_str));
 
-    let mut nextest = Command::new(env!("CARGO"));
-    // `.config/nextest.toml` counts five tests to four cores.
-    let threads = thread::available_parallelism()?.get() * 5 / 4;
+    let mut nextest = cargo_command();
+    // `.config/nextest.toml` counts six tests to four cores.
+    let threads = thread::available_parallelism()?.get() * 6 / 4;
     nextest.args(&run_tests).arg(format!("--test-threads={threads}")).args(names);
     let mut fuse = Ok(());
     if *quick {
