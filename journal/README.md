@@ -469,3 +469,4 @@ These are fixed, or went with the code that had them:
 - [A clock that jumped ahead erased the access log and unfinished uploads](bug-clock-jump-deleted-data.md)
 - [The access log lost lines under load](bug-access-log-lost-lines-under-load.md)
 - [A gateway has all of its history, or serves nothing](complete-or-closed.md)
+- [Revoked keys stay revoked](revoked-keys.md)

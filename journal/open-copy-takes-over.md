@@ -2,7 +2,7 @@
 
 **Open. Found by** an independent tester, a model.
 
-**How it shows.** A gateway that has a copy of the tenants' folder is kept out, and goes on trying. When the others stop or restart, it takes the key. It then accepts keys that were revoked in the real folder, and keeps out the gateways that have that.
+**How it shows.** A gateway that has a copy of the tenants' folder is kept out, and goes on trying. When the others stop or restart, it takes the key. It then goes by the copy's keys and credit, and keeps out the gateways that have the real folder. [Revoked keys stay revoked](revoked-keys.md).
 
 **The cause.** [Folders are compared](bug-gateway-took-another-folder-for-the-shared-one.md) only with those of a gateway that is serving. The first to start has nobody to compare with.
 
@@ -15,4 +15,4 @@
 
 So stop a gateway that logs `another shared_dir or tenants_file` before you restart the others.
 
-**The test** `a_gateway_that_was_kept_out_stays_out_when_the_others_stop` is expected to fail. So is `a_key_stays_revoked_when_the_tenants_file_is_restored_from_a_backup`.
+**The test** `a_gateway_that_was_kept_out_stays_out_when_the_others_stop` is expected to fail.

@@ -100,9 +100,7 @@ async fn a_lab_can_revoke_a_key_in_read_only_mode() {
     assert_refused(guest.receipt("lab", "file").await, (403, "InvalidAccessKeyId"));
 }
 
-/// See `journal/open-copy-takes-over.md`.
 #[tokio::test]
-#[should_panic(expected = "a revoked key works again")]
 async fn a_key_stays_revoked_when_the_tenants_file_is_restored_from_a_backup() {
     let rig = crate::damage::three_nodes().start().await;
     rig.save("file", &random_bytes(1)).await;
@@ -119,4 +117,26 @@ async fn a_key_stays_revoked_when_the_tenants_file_is_restored_from_a_backup() {
         Err(error) => error.to_string().contains("no such access key").then_some(false),
     };
     assert!(!wait_for_some("an answer", answer).await, "a revoked key works again");
+}
+
+#[tokio::test]
+async fn a_gateway_that_starts_on_an_old_copy_of_the_tenants_folder_refuses_a_revoked_key() {
+    let rig = crate::damage::three_nodes().start().await;
+    let (gateway, copy) = (&rig.gateways()[0], rig.path("tenants.toml"));
+    rig.save("file", &random_bytes(1)).await;
+    let key = issue(&rig, &["s3://lab", "--for=1d"]).await;
+    let guest = S3::new(&rig.s3_endpoint(0), key.clone()).unwrap();
+    std::fs::copy(config(&rig).tenants_file, &copy).unwrap();
+    rig.cli(["access-key", "revoke", key.key()]).await.ok();
+    let passes = async || gateway.metric(r#"job_runs_total{job="revocations",outcome="ok"}"#).await;
+    let before = passes().await;
+    wait_for("a whole pass", async || passes().await >= before + 2.0).await;
+
+    gateway.reconfigure(|it: &mut gateway::Config| it.tenants_file = copy).await;
+    let answer = async || match guest.list(BUCKET, "").await {
+        Ok(_) => Some(true),
+        Err(error) => error.to_string().contains("no such access key").then_some(false),
+    };
+    assert!(!wait_for_some("an answer", answer).await, "a revoked key works again");
+    rig.read("file").await.unwrap();
 }

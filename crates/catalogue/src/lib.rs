@@ -40,6 +40,7 @@ mod record;
 mod renewals;
 mod rescues;
 mod review;
+mod revocations;
 mod runs;
 mod schema;
 mod serials;

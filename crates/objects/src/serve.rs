@@ -14,6 +14,7 @@ use crate::failure::CatchUpError;
 use crate::retention::Rescue;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const REVOCATIONS_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
 const DEPOSED: &str = "a gateway with another catalogue has taken this key's lease";
@@ -255,7 +256,9 @@ fn start_jobs(jobs: &mut Jobs, store: &Store, lease: LeaseId) {
     repeat!(jobs, "overdue_entries", window, store.retention => keep_overdue_entries, store.leadership);
     repeat!(jobs, "review", window, store.retention => review_files, store.leadership);
     repeat!(jobs, "new_credit", slot, store.retention => spend_new_credit);
-    repeat!(jobs, "buckets", window, store.retention => refresh_buckets, store.leadership);
+    repeat!(jobs, "revocations", REVOCATIONS_PAUSE, store.accounts => share_revocations);
+    // This saves new revocations too, so it cannot wait for a window.
+    repeat!(jobs, "buckets", slot, store.retention => refresh_buckets, store.leadership);
     repeat!(jobs, "burials", window, store.retention => refresh_tombstones, store.leadership);
     repeat!(jobs, "tags", window, store.retention => refresh_tags, store.leadership);
     repeat!(jobs, "settings", window, store.retention => refresh_settings, store.leadership);

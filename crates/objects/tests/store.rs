@@ -14,6 +14,8 @@ mod duplicates;
 mod lost_sectors;
 #[path = "store/renewals.rs"]
 mod renewals;
+#[path = "store/revocations.rs"]
+mod revocations;
 #[path = "store/runs.rs"]
 mod runs;
 #[path = "store/seals.rs"]

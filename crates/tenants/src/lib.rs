@@ -17,10 +17,11 @@ mod bill;
 mod file;
 mod issued;
 mod price;
+mod revoked;
 mod roster;
 mod scope;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
@@ -39,7 +40,7 @@ pub use scope::{Access, Prefix, Scope};
 const MAX_NAME_BYTES: usize = 63;
 
 /// Every tenant of one gateway.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tenants {
     #[serde(default)]
@@ -49,9 +50,12 @@ pub struct Tenants {
     /// By the month from which each holds.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     prices: BTreeMap<Month, Price>,
+    /// These have a file of their own.
+    #[serde(skip)]
+    revoked: BTreeSet<String>,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Tenant {
     /// All that it was ever given.
@@ -146,6 +150,12 @@ pub enum TenantError {
 impl Tenants {
     /// Reads the file. If its folder has none, there are no tenants yet.
     pub fn read(path: &Path) -> Result<Self, TenantError> {
+        let mut tenants = Self::read_as_written(path)?;
+        tenants.drop_revoked(revoked::read(path)?);
+        Ok(tenants)
+    }
+
+    fn read_as_written(path: &Path) -> Result<Self, TenantError> {
         let has_folder = || path.with_file_name(".").is_dir();
         match fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && has_folder() => {
@@ -160,10 +170,12 @@ impl Tenants {
         path: &Path,
         change: impl FnOnce(&mut Self) -> Result<T, TenantError>,
     ) -> Result<T, TenantError> {
-        let turn = File::create(path.with_extension("lock")).map_err(file_error(path))?;
-        turn.lock().map_err(file_error(path))?;
-        let mut tenants = Self::read(path)?;
+        let _turn = take_turn(path)?;
+        // Gateways watch only this file, so a revocation that stopped halfway must be repeatable.
+        let mut tenants = Self::read_as_written(path)?;
         let outcome = change(&mut tenants)?;
+        let revoked = revoked::add(path, &tenants.revoked)?;
+        tenants.drop_revoked(revoked);
         tenants.write(path)?;
         Ok(outcome)
     }
@@ -230,6 +242,7 @@ impl Tenants {
     /// issued. Returns the ids of those keys.
     pub fn revoke_key(&mut self, id: &str) -> Result<Vec<String>, TenantError> {
         self.keys.remove(id).ok_or(TenantError::NoSuchKey)?;
+        self.revoked.insert(id.into());
         let issued = self.keys.extract_if(.., |_, key| key.issued_by.as_deref() == Some(id));
         Ok(issued.map(|(id, _)| id).collect())
     }
@@ -297,6 +310,12 @@ impl fmt::Debug for Secret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Secret(…)")
     }
+}
+
+/// Waits for other editors of the file. The turn lasts until the result is dropped.
+fn take_turn(path: &Path) -> Result<File, TenantError> {
+    let turn = File::create(path.with_extension("lock")).map_err(file_error(path))?;
+    turn.lock().map_err(file_error(path)).map(|()| turn)
 }
 
 fn new_key_id() -> String {

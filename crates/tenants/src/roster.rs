@@ -1,5 +1,6 @@
 //! The tenants as a running gateway sees them: never older than the file.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -8,7 +9,7 @@ use daemon::lock;
 use protocol::Credits;
 
 use super::file::has_heading;
-use super::{Access, Holder, TenantError, Tenants, file_error};
+use super::{Access, Holder, TenantError, Tenants, file_error, revoked, take_turn};
 
 /// Tells one state of the file from the next, since every edit replaces the file.
 type Stamp = Option<[i64; 4]>;
@@ -73,7 +74,9 @@ impl Roster {
         if latest.0 != stamp {
             // Only a gateway that has never seen the file may take its absence for having no tenants.
             self.path.metadata().map_err(file_error(&self.path))?;
-            *latest = (stamp, Arc::new(Tenants::read(&self.path)?));
+            let mut tenants = Tenants::read(&self.path)?;
+            tenants.drop_revoked(latest.1.revoked.iter().cloned());
+            *latest = (stamp, Arc::new(tenants));
         }
         Ok(latest.1.clone())
     }
@@ -81,6 +84,24 @@ impl Roster {
     /// What the file says, or last said if it cannot be read. Nobody may be let in on this.
     pub fn last_known(&self) -> Arc<Tenants> {
         self.now().unwrap_or_else(|_| lock(&self.latest).1.clone())
+    }
+
+    /// Refuses these keys from now on, whatever the file says.
+    pub fn take_in_revoked(&self, ids: &BTreeSet<String>) {
+        let tenants = &mut lock(&self.latest).1;
+        if !ids.is_subset(&tenants.revoked) {
+            Arc::make_mut(tenants).drop_revoked(ids.iter().cloned());
+        }
+    }
+
+    /// Adds the revoked keys that we know of to the list beside the file. It blocks.
+    pub fn write_revoked(&self) -> Result<(), TenantError> {
+        let tenants = lock(&self.latest).1.clone();
+        if tenants.revoked.is_subset(&revoked::read(&self.path)?) {
+            return Ok(());
+        }
+        let _turn = take_turn(&self.path)?;
+        revoked::add(&self.path, &tenants.revoked).map(drop)
     }
 
     /// All the credit of a tenant that has files. No tenant is ever removed, so a file that lacks

@@ -2,6 +2,7 @@
 
 mod locks;
 mod reserve;
+mod revocations;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use tenants::{Authority, Bill, Roster};
 
 use self::locks::Forecasts;
 use self::reserve::Reserves;
+use self::revocations::Revocations;
 use crate::context::{Handles, Options};
 use crate::failure::Failure;
 use crate::leadership::Leadership;
@@ -37,6 +39,7 @@ pub struct Accounts {
     least_billed_bytes: u64,
     reserves: Reserves,
     forecasts: Forecasts,
+    revocations: Revocations,
 }
 
 /// The part of a tenant's credit that is no longer its balance.
@@ -72,6 +75,7 @@ impl Accounts {
             least_billed_bytes: options.least_billed_bytes,
             reserves: Reserves::default(),
             forecasts: Forecasts::default(),
+            revocations: Revocations::default(),
         }
     }
 

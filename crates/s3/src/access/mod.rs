@@ -17,7 +17,6 @@ use std::sync::atomic::Ordering;
 use hyper::Method;
 use hyper::header::ORIGIN;
 use metadata::names::Bucket;
-use objects::Failure;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
@@ -73,7 +72,7 @@ impl Api {
     }
 
     async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
-        let tenants = self.store.roster.now().map_err(Failure::from)?;
+        let tenants = self.store.accounts.tenants().await?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
         fair::Tenant::identify(&tenant);
