@@ -17,7 +17,12 @@ A gateway that is given a stamp which it does not remember making answers nothin
 
 **The cost.** Each confirmation takes one signature, and one more call to each verifier beside the first. A verifier keeps up to 64 stamps for each caller.
 
-**What remains.** Reads must go on with f+1 verifiers, so only the first f+1 replies count. The return goes unnoticed if each of those lies, runs release 0.2, has restarted since the gateway's last stamp, or heard nothing from it after the snapshot.
-A start could distrust its catalogue whenever no verifier holds a stamp of its last run. But every restart of the verifiers would then cost it its reads in a halt, and a process that is resumed makes no start. The verifiers would have to sync each stamp before they reply, up to 50 times a second for each gateway, and every request would wait for that. Neither has been built, and neither helps against liars.
-So after such a return it is still safest to stop the gateway before it takes requests, and give it an empty catalogue.
-`a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted` is expected to fail.
+**Verifiers that restart.** They first kept stamps only in memory, so after a restart each echoed whatever it was shown, and the return went unnoticed. Each now overwrites a record in `secrets_dir/stamps` before it replies, and syncs that file twice a second. `a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted` kills all four.
+
+| rejected | why |
+|---|---|
+| A verifier says that it never held the run, and the gateway catches up before it counts that reply | Catching up needs the ledger. Every restart of all verifiers would stop reads, and in a halt they would not resume |
+| Syncing each stamp before the reply | Every read would wait for the verifiers' disks |
+
+**What remains.** Reads must go on with f+1 verifiers, so only the first f+1 replies count. The return goes unnoticed if each of those lies, or holds no stamp from after the snapshot. That is so if it heard nothing from the gateway since, if its disk would not take the record, if it lost power within half a second of the snapshot, or if it runs 0.2.1 and has restarted.
+Only reads that wait for 2f+1 would help against liars. So after such a return it is still safest to stop the gateway before it takes requests, and give it an empty catalogue.

@@ -248,9 +248,7 @@ async fn a_gateway_that_has_been_further_than_it_remembers_catches_up_before_it_
     assert!(since.contains("reading back") && !since.contains("so reads are served"));
 }
 
-/// The verifiers keep stamps only in memory. See `journal/bug-snapshot-with-memory.md`.
 #[tokio::test]
-#[should_panic(expected = "an old catalogue is taken for whole")]
 async fn a_gateway_that_is_put_back_notices_although_every_verifier_has_restarted() {
     let rig = three_nodes().start().await;
     let (gateway, snapshot) = (&rig.gateways()[0], rig.path("snapshot"));

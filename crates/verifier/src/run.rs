@@ -84,7 +84,8 @@ pub async fn run(config: Config) -> Result<(), Error> {
     // A thread that is nearly always idle runs at once, however many calls wait for the others.
     let leases = SideRuntime::start("leases", 1)?;
     let present_nodes = watch::Sender::default();
-    let router = serve::router(shared.clone(), &mut jobs)
+    let stamps = serve::Stamps::open(&config.secrets_dir, &shared.network.genesis().key)?;
+    let router = serve::router(shared.clone(), stamps, &mut jobs)
         .offer_sockets_to(present_nodes.subscribe())
         .proofs_on(proofs.handle().clone())
         .leases_on(leases.handle().clone());

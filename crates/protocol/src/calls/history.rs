@@ -33,7 +33,7 @@ impl Statement for Stamp {
 }
 
 /// Shows a verifier a stamp. It replies with the first that it was shown of that run's highest count.
-/// It keeps stamps only in memory, and replies however far behind the ledger it is.
+/// It keeps stamps across restarts, and replies however far behind the ledger it is.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ShowStamp(pub Signed<Stamp>);
 

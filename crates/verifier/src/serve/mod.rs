@@ -4,6 +4,7 @@ mod call_back;
 mod history;
 mod lanes;
 mod ration;
+mod stamps;
 mod uplink;
 mod watchlist;
 mod witness;
@@ -46,6 +47,7 @@ use crate::rounds::{Health, Pulse};
 use crate::shared::{Head, Shared};
 use crate::state::{AncestorOf, FetchParts, ListCheckpoints};
 use ration::{Ration, Rations};
+pub(crate) use stamps::Stamps;
 use watchlist::Watchlist;
 
 /// How long a call waits for an answer before it is told to ask again.
@@ -74,9 +76,15 @@ pub(crate) struct Desk {
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
     lanes: lanes::Caches,
+    stamps: Arc<Stamps>,
 }
 
-pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
+pub(crate) fn router(
+    shared: Arc<Shared>,
+    stamps: Arc<Stamps>,
+    jobs: &mut Jobs,
+) -> Router<Arc<Desk>> {
+    stamps.start(jobs);
     let watchlist = Arc::<Watchlist>::default();
     jobs.spawn("watchlist", watch(shared.clone(), watchlist.clone()));
     jobs.spawn("weights", crate::weights::keep_counting(shared.clone()));
@@ -88,6 +96,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         watchlist,
         committee: Mutex::default(),
         lanes: <_>::default(),
+        stamps,
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);

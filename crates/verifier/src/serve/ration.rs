@@ -8,8 +8,6 @@ use fair::Rate;
 use protocol::PublicKey;
 use tokio::sync::Semaphore;
 
-use super::history::Stamps;
-
 const WAITING_CALLS: usize = 1024;
 /// The workers take calls in order, so a small number here makes callers take turns.
 const WORKING_CALLS: usize = 2;
@@ -28,7 +26,6 @@ pub(super) struct Ration {
     pub(super) pulses: Rate,
     pub(super) call_backs: Rate,
     pub(super) unpaced_bytes: Rate,
-    pub(super) stamps: Stamps,
 }
 
 impl Default for Ration {
@@ -40,7 +37,6 @@ impl Default for Ration {
             pulses: Rate::new(PULSES_PER_S),
             call_backs: Rate::new(CALL_BACKS_PER_S),
             unpaced_bytes: Rate::new(UNPACED_BYTES_PER_S),
-            stamps: Stamps::default(),
         }
     }
 }

@@ -44,6 +44,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         metrics: Metrics::new(&mut <_>::default()),
     };
     let desk = Desk {
+        stamps: Stamps::open(secrets.path(), &shared.network.genesis().key).unwrap(),
         shared: shared.into(),
         lanes: <_>::default(),
         rations: Rations::default(),
