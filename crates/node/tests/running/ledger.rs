@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
@@ -11,7 +12,7 @@ use protocol::calls::question::*;
 use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf,
 };
-use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
+use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, ReadClock, Submit};
 use protocol::threshold::SignatureShare;
 use protocol::*;
 
@@ -93,6 +94,7 @@ pub(crate) fn router(
         };
         std::future::ready(lock(&book).locked(&commit).map(endorse))
     });
+    let router = router.route::<ReadClock>(|_, _, _| async { Some(SystemTime::now().into()) });
     let router = router.route::<Open>(|book: Shared, _, open| async move {
         lock(&book).opened.push(open);
         Ok(())
