@@ -129,7 +129,7 @@ impl World {
         Some(LaneTerms {
             id,
             owner: sector.owner,
-            lease: self.lease,
+            lease: self.leases.get(&sector.owner).copied(),
             committee: self.committee.clone(),
             nodes: sector.nodes.clone().map(pad),
             seal: self.profile.seal,

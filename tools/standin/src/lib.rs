@@ -3,6 +3,7 @@
 
 mod lanes;
 mod node;
+mod reports;
 mod tails;
 mod verifier;
 mod world;

@@ -11,7 +11,7 @@ use protocol::calls::question::{
     BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
     Outcome, OutcomeOf, SectorList, SectorsOf, Time,
 };
-use protocol::calls::report::StatusOf;
+use protocol::calls::report::{CustodyOf, GetStatus, StatusOf};
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, ReadClock, Refused,
@@ -20,7 +20,7 @@ use protocol::calls::verifier::{
 use protocol::threshold::SignatureShare;
 use protocol::{Credits, Rejection, Statement};
 
-use crate::{Conduct, Party};
+use crate::{Conduct, Party, World};
 
 #[derive(Clone)]
 pub(crate) struct Seat {
@@ -45,11 +45,18 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         .route::<StatusOf>(|Seat { party, .. }, _, StatusOf(node)| async move {
             Some(party.world.borrow().status_of(node))
         })
-        .route::<LeaseOf>(|Seat { party, .. }, _, _| async move {
-            Some(party.honestly(|world| world.lease).await)
+        .route::<CustodyOf>(|Seat { party, .. }, _, CustodyOf(id)| async move {
+            Some(party.honestly(|world| world.custody_of(id)).await)
         })
-        .route::<ConfirmLease>(|Seat { party, .. }, _, _| async move {
-            let (lease, window) = party.honestly(|world| (world.lease, world.window)).await;
+        .route::<GetStatus>(|Seat { party, .. }, _, _| async move {
+            Some(party.honestly(World::status).await)
+        })
+        .route::<LeaseOf>(|Seat { party, .. }, _, LeaseOf(key)| async move {
+            Some(party.honestly(|world| world.leases.get(&key).copied()).await)
+        })
+        .route::<ConfirmLease>(|Seat { party, .. }, _, ConfirmLease(key)| async move {
+            let (lease, window) =
+                party.honestly(|world| (world.leases.get(&key).copied(), world.window)).await;
             Some(LeaseConfirmation { lease, window, ..LeaseConfirmation::default() })
         })
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {

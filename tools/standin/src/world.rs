@@ -105,8 +105,8 @@ pub struct World {
     pub offers: BTreeSet<TransactionId>,
     pub(crate) outcomes: HashMap<TransactionId, Result<Effect, Rejection>>,
     pub(crate) conduct: HashMap<PublicKey, Conduct>,
-    /// The latest, whoever took it.
-    pub(crate) lease: Option<LeaseId>,
+    /// The latest of each key.
+    pub(crate) leases: HashMap<PublicKey, LeaseId>,
     pub(crate) profile: Profile,
 }
 
@@ -165,7 +165,7 @@ impl World {
             offers: BTreeSet::new(),
             outcomes: HashMap::new(),
             conduct: HashMap::new(),
-            lease: None,
+            leases: HashMap::new(),
             profile: genesis.profile.clone(),
         }
     }
@@ -293,7 +293,9 @@ impl World {
             &Action::Demand { sector, segment } if self.serves_demands => {
                 self.demands.push((sector, segment));
             }
-            Action::TakeLease { lease, .. } | Action::KeepLease(lease) => self.lease = Some(*lease),
+            Action::TakeLease { lease, .. } | Action::KeepLease(lease) => {
+                self.leases.insert(author, *lease);
+            }
             _ => return Err(Rejection::Unauthorised),
         }
         Ok(Effect::Done)
