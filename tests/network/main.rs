@@ -66,6 +66,7 @@ mod rollbacks;
 mod s3;
 mod secrets;
 mod self_copies;
+mod settings;
 mod statements;
 mod stock_clients;
 mod stopping;

@@ -126,6 +126,11 @@ pub(super) fn is_kept_name(path: &Path) -> bool {
 }
 
 impl DrawerOption {
+    /// Whether the lab has named a folder or a tenant.
+    pub(super) fn is_named(&self) -> bool {
+        self.receipts.is_some() || self.tenant.is_some()
+    }
+
     /// The drawer, whether or not its folder exists.
     fn find(&self, network: NetworkKey) -> Result<Drawer> {
         let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);

@@ -23,6 +23,17 @@ pub(super) struct LabKey {
 pub(super) struct Encrypting(pub(super) File, pub(super) Cipher);
 
 impl LabKey {
+    /// For a command that would otherwise save files which need no key.
+    pub(super) fn check_unset(&self) -> Result<()> {
+        ensure!(
+            self.sse_c_key_file.is_none(),
+            "`put` cannot encrypt with SSE-C, and would save copies that need no key, so nothing \
+             was sent: upload them with another tool, or leave out --sse-c-key-file and \
+             LANTERNVAULT_SSE_C_KEY_FILE"
+        );
+        Ok(())
+    }
+
     /// For a file's bytes from this offset on. `None` if the file needs no key.
     pub(super) fn cipher(&self, receipt: &Receipt, offset_bytes: u64) -> Result<Option<Cipher>> {
         let parts = encrypted_parts(&receipt.claim.entry.label);

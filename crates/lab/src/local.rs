@@ -199,10 +199,15 @@ impl Selection {
     /// Fails for a link that leads out of `root`, until the lab has said what to do with those.
     fn is_wanted(&self, path: &Path, root: &Path, note: impl Fn(Arguments)) -> Result<bool> {
         let within = path.strip_prefix(&self.path)?.to_string_lossy();
+        let is_excluded =
+            |name: &str| self.exclude.iter().any(|it| it.matches_with(name, GLOBBING));
         if within.is_empty() {
+            let name = path.file_name().filter(|_| !path.is_dir());
+            let is_excluded = name.is_some_and(|name| is_excluded(&name.to_string_lossy()));
+            ensure!(!is_excluded, "{} matches --exclude, so it is left out", path.display());
             return Ok(true);
         }
-        if self.exclude.iter().any(|it| it.matches_with(&within, GLOBBING)) {
+        if is_excluded(&within) {
             return Ok(false);
         }
         let target = path.is_symlink().then(|| path.canonicalize().ok()).flatten();

@@ -67,6 +67,12 @@ impl Trust {
         self.network_key.map_or_else(|| Ok(self.file.genesis()?.key), Ok)
     }
 
+    /// The same, or `None` if no network is named.
+    pub fn key_if_named(&self) -> Result<Option<NetworkKey>> {
+        let is_named = self.network_key.is_some() || self.file.network.is_some();
+        is_named.then(|| self.key()).transpose()
+    }
+
     /// The network, if a genesis is named and has the key that is trusted.
     pub fn visit(&self) -> Result<Option<Network>> {
         let is_named = self.file.network.is_some() && self.file.genesis()?.key == self.key()?;

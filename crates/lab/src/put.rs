@@ -20,6 +20,7 @@ use super::attributes::Attributes;
 use super::contents::{Likeness, fingerprint, likeness};
 use super::drawer::OwnDrawer;
 use super::kept::Own;
+use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked};
 use super::progress::{Share, fail_if_any};
 use super::quote::Plan;
@@ -62,6 +63,8 @@ const STALE: &str = "the gateway is read-only or lacks part of its catalogue, so
 pub struct Put {
     #[command(flatten)]
     selection: Selection,
+    #[command(flatten)]
+    key: LabKey,
     #[command(flatten)]
     options: TransferOptions,
     /// Wait until every replica is sealed and proven, and keep the receipts that show it.
@@ -107,6 +110,7 @@ struct Sealed {
 
 impl Put {
     pub async fn run(self, out: Output) -> Result<()> {
+        self.key.check_unset()?;
         let TransferOptions { endpoint, trust, drawer } = &self.options;
         let (s3, network) = (endpoint.connect()?, trust.key()?);
         let drawer =

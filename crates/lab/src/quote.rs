@@ -14,6 +14,7 @@ use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
 use super::kept::Own;
+use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
@@ -28,6 +29,8 @@ pub struct AskQuote {
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
+    key: LabKey,
+    #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
     network: NetworkFile,
@@ -35,6 +38,7 @@ pub struct AskQuote {
 
 impl AskQuote {
     pub async fn run(self, out: Output) -> Result<()> {
+        self.key.check_unset()?;
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
         first_answer(async || s3.account().await).await?;

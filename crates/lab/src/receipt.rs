@@ -53,6 +53,9 @@ impl FetchReceipt {
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
         let drawer = self.drawer.open_own(self.trust.key()?)?;
+        if self.drawer.tenant.is_some() {
+            drawer.check_tenant(&receipt)?;
+        }
         let own = drawer.own(&self.file).despite_damage().remove(&self.file.key);
         if own.is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same) {
             note(

@@ -45,7 +45,12 @@ impl Remove {
     pub async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         // Audits must be able to tell the lab's own deletions from anyone else's.
-        let drawer = self.trust.key().ok().map(|it| self.drawer.open_own(it)).transpose()?;
+        let drawer = self.trust.key_if_named()?.map(|it| self.drawer.open_own(it)).transpose()?;
+        ensure!(
+            drawer.is_some() || !self.drawer.is_named(),
+            "your receipts and your tenant cannot be checked without the network, so nothing was \
+             deleted: pass --network"
+        );
         // An upload goes on even if its `put` was interrupted, and would bring its file in afterwards.
         let settled = s3.awaiting_writes();
         // The gateway waits for every write under the prefix, and `run-17` is no concern of `run-1/`.
