@@ -67,6 +67,7 @@ mod s3;
 mod secrets;
 mod self_copies;
 mod settings;
+mod standard_output;
 mod statements;
 mod stock_clients;
 mod stopping;

@@ -244,6 +244,11 @@ impl<'a> DataCheck<'a> {
         ensure(bytes.is_empty(), VerifyError::OtherBytes)
     }
 
+    /// How many of the last bytes are of a piece that is not whole yet. All before them have passed.
+    pub fn unchecked_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// Succeeds only if exactly the file's bytes were given.
     pub fn finish(mut self) -> Result<(), VerifyError> {
         self.update(&[])?;

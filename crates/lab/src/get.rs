@@ -19,6 +19,7 @@ use super::drawer::{MISSING, OUTDATED};
 use super::goal::{Goal, Route};
 use super::kept::{Damage, Own};
 use super::lab_key::LabKey;
+use super::pipe::write_checked;
 use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file_with_key, read_checked};
@@ -28,9 +29,11 @@ use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use crate::output::{Output, count, note};
-use crate::values;
+use crate::values::{self, PathOrDash};
 
 const DOWNLOADS_AT_ONCE: usize = 16;
+const ONLY_ONE_FILE: &str =
+    "a folder cannot go to standard output: name one file, or a path for it";
 
 #[derive(Args)]
 pub struct Get {
@@ -38,8 +41,8 @@ pub struct Get {
     /// the nodes.
     #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT|RECEIPTS/BUCKET")]
     from: Source,
-    /// Where to put it.
-    path: PathBuf,
+    /// Where to put it, or `-` to write one file to standard output.
+    path: PathOrDash,
     /// A running node, in case the verifiers and all the nodes in the receipt are gone. Repeatable.
     // None by default, since the receipt already names nodes to start from. Name one if the search
     // for a file's holders fails: it gives the reader another start. The gain was not measured. See
@@ -69,6 +72,7 @@ pub struct Get {
 
 impl Get {
     pub async fn run(self, out: Output) -> Result<()> {
+        let out = if self.path.is_dash() { out.leaving_stdout()? } else { out };
         match &self.from {
             Source::Gateway(place) => self.through_gateway(place, out).await,
             Source::Receipt(file) => self.straight_from_nodes(file, out).await,
@@ -106,6 +110,7 @@ impl Get {
         let missing = drawer.missing(&kept, |key| listed_keys.contains(key), &s3).await;
         missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
         from.check_some(&files)?;
+        ensure!(!self.path.is_dash() || (is_file && files.len() == 1), ONLY_ONE_FILE);
         // Otherwise the gateway could choose which of the destination's files are written.
         ensure!(
             from.is_folder()
@@ -162,7 +167,7 @@ impl Get {
                         .err_into()
                         .right_stream())
                 };
-                let (done, shown) = fetch(shown, rest, &goal, &transfer, share).await?;
+                let (done, shown) = self.deliver(shown, rest, &goal, &transfer, share).await?;
                 let mut kept = None;
                 if self.may_keep(&shown, own, &path, &transfer).await {
                     kept = accept(&drawer, &shown, own, &s3).await?;
@@ -197,6 +202,7 @@ impl Get {
     }
 
     async fn restore(&self, folder: &Path, out: Output) -> Result<()> {
+        ensure!(!self.path.is_dash(), ONLY_ONE_FILE);
         let (reader, checker) = (self.reader()?, self.options.trust.checker()?);
         let tenant = self.options.drawer.tenant.as_deref();
         let Latest { files, failures } = Latest::in_folder(folder, tenant, &checker)?;
@@ -242,12 +248,31 @@ impl Get {
             let share = transfer.progress.share(end);
             let own = drawer.own_like(&receipt);
             let goal = self.goal(&path, own.as_ref(), Route::Nodes(&reader), &transfer);
-            let (done, receipt) = fetch(receipt.clone(), rest, &goal, &transfer, share).await?;
+            let (done, receipt) =
+                self.deliver(receipt.clone(), rest, &goal, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
         };
         transfer.finish(&drawer, stream::once(fetched)).await
+    }
+
+    /// Fetches a file to its goal, or to standard output.
+    async fn deliver<S: Stream<Item = Result<Bytes>>>(
+        &self,
+        receipt: Receipt,
+        rest: impl AsyncFnOnce(u64) -> Result<S>,
+        goal: &Goal<'_>,
+        transfer: &Transfer,
+        share: Share<'_>,
+    ) -> Result<(Done, Receipt)> {
+        if !self.path.is_dash() {
+            return fetch(receipt, rest, goal, transfer, share).await;
+        }
+        let own = goal.to_agree_with(&receipt).map(|own| &own.receipt);
+        let own = own.filter(|own| likeness(own, &receipt) != Likeness::Same);
+        write_checked(&receipt, own, rest(0).await?, &self.key, &share).await?;
+        Ok((Done::Fetched, receipt))
     }
 
     /// The receipt that the file at `path` was checked against is kept, unless it would supersede the
@@ -260,6 +285,8 @@ impl Get {
         transfer: &Transfer,
     ) -> bool {
         if let Some(Own { receipt: own, .. }) = own.filter(|_| !self.accept_changes)
+            // What went to standard output was checked against both on its way.
+            && !self.path.is_dash()
             && matches!(likeness(own, shown), Likeness::Different | Likeness::Unknown)
             && check_file_with_key(own.clone(), &transfer.checker, path, &self.key).await.is_err()
         {
@@ -292,9 +319,10 @@ impl Get {
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {
-        match self.path.is_dir() || self.path.to_string_lossy().ends_with('/') {
+        let is_folder = self.path.is_dir() || self.path.to_string_lossy().ends_with('/');
+        match is_folder && !self.path.is_dash() {
             true => within(&self.path, file.key.rsplit('/').next().unwrap_or_default()),
-            false => Ok(self.path.clone()),
+            false => Ok(self.path.to_path_buf()),
         }
     }
 }

@@ -115,6 +115,12 @@ impl Goal<'_> {
         Box::pin(self.route.check_readable(receipt)).await.is_ok()
     }
 
+    /// The lab's own record, if this version is a change unless it has the same bytes. An older
+    /// receipt is how a lab goes back. A newer one may be straight from a gateway.
+    pub(super) fn to_agree_with(&self, shown: &Receipt) -> Option<&Own> {
+        self.own.filter(|own| !self.accepts_changes && !own.outdates(shown))
+    }
+
     /// Fails if a version that the lab has not accepted would replace a file. Where only the bytes
     /// can tell whether it is a change, this passes until it is given them as `fetched`.
     pub(super) async fn check_accepted(
@@ -122,9 +128,9 @@ impl Goal<'_> {
         shown: &Receipt,
         fetched: Option<&Path>,
     ) -> Result<()> {
-        // An older receipt is how a lab goes back. A newer one may be straight from a gateway.
-        let own = self.own.filter(|own| !self.accepts_changes && !own.outdates(shown));
-        let Some(own) = own.filter(|_| self.path.is_file()) else { return Ok(()) };
+        let Some(own) = self.to_agree_with(shown).filter(|_| self.path.is_file()) else {
+            return Ok(());
+        };
         let is_same = match (likeness(&own.receipt, shown), fetched) {
             (Likeness::Same, _) | (Likeness::Unknown, None) => true,
             (Likeness::Unknown, Some(fetched)) => self.has_bytes_of(fetched, &own.receipt).await,

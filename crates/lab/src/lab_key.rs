@@ -54,6 +54,7 @@ impl Read for Encrypting {
 }
 
 fn read_key(path: &str) -> io::Result<CustomerKey> {
+    crate::values::refuse_dash(path.as_ref()).map_err(io::Error::other)?;
     let mut bytes = Vec::new();
     File::open(path)?.take(33).read_to_end(&mut bytes)?;
     let wrong = |_| io::Error::other("a key's file has exactly its 32 bytes, with no encoding");

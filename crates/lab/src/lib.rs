@@ -27,6 +27,7 @@ mod log;
 mod ls;
 pub mod options;
 pub mod output;
+mod pipe;
 mod place;
 mod progress;
 mod put;

@@ -26,6 +26,7 @@ use super::receipt::check_file;
 use super::retry::despite_outages;
 use super::upkeep::Upkeep;
 use crate::output::note;
+use crate::values::PathOrDash;
 
 /// The most links that we follow by hand, to learn whether a path loops or is only too long.
 const MOST_LINKS: u32 = 400;
@@ -40,7 +41,7 @@ const GLOBBING: MatchOptions = MatchOptions {
 #[derive(Args)]
 pub(super) struct Selection {
     /// A file or a folder, or `-` for standard input.
-    path: PathBuf,
+    path: PathOrDash,
     /// Its name. End it with `/` to keep a file's own name. The bucket is made if need be.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     pub(super) to: Place,
@@ -111,7 +112,8 @@ impl Selection {
     /// The files at `path` that another tool has saved to a place. Such tools follow every link.
     pub(super) fn copies_of(place: &Place, path: &Path, exclude: &[Pattern]) -> Result<Walked> {
         let (to, outside_links) = (place.clone(), Some(OutsideLinks::Follow));
-        let selection = Self { path: path.into(), to, exclude: exclude.into(), outside_links };
+        let selection =
+            Self { path: PathOrDash(path.into()), to, exclude: exclude.into(), outside_links };
         let walked = selection.walk(|_| ())?;
         let is_empty = walked.files.is_empty() && walked.failures.is_empty();
         ensure!(!is_empty, "there are no files in {}: check --data", path.display());
@@ -127,7 +129,7 @@ impl Selection {
     }
 
     pub(super) fn is_standard_input(&self) -> bool {
-        self.path == Path::new("-")
+        self.path.is_dash()
     }
 
     /// A receipt is checked against the bytes after they are sent, and a refused upload is sent
@@ -172,10 +174,10 @@ impl Selection {
     fn walk(&self, note: impl Fn(Arguments)) -> Result<Walked> {
         let missing = |error| FileError::unreadable(&self.path, error, "check the path");
         self.path.metadata().map_err(missing)?;
-        let root = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
+        let root = self.path.canonicalize().unwrap_or_else(|_| self.path.to_path_buf());
         let mut walked = Walked::default();
         let mut entries =
-            WalkDir::new(&self.path).follow_links(true).sort_by_file_name().into_iter();
+            WalkDir::new(&*self.path).follow_links(true).sort_by_file_name().into_iter();
         while let Some(entry) = entries.next() {
             let path = entry.as_ref().map_or_else(walkdir::Error::path, |it| Some(it.path()));
             let is_wanted = path.map_or(Ok(true), |path| self.is_wanted(path, &root, &note));
@@ -198,7 +200,7 @@ impl Selection {
 
     /// Fails for a link that leads out of `root`, until the lab has said what to do with those.
     fn is_wanted(&self, path: &Path, root: &Path, note: impl Fn(Arguments)) -> Result<bool> {
-        let within = path.strip_prefix(&self.path)?.to_string_lossy();
+        let within = path.strip_prefix(&*self.path)?.to_string_lossy();
         let is_excluded =
             |name: &str| self.exclude.iter().any(|it| it.matches_with(name, GLOBBING));
         if within.is_empty() {
@@ -264,10 +266,10 @@ impl Selection {
     }
 
     fn place_of(&self, file: &Path) -> Result<Place> {
-        let name = match (file == self.path, self.to.is_folder()) {
+        let name = match (file == &*self.path, self.to.is_folder()) {
             (true, false) => return Ok(self.to.clone()),
             (true, true) => file.file_name().unwrap_or_default(),
-            (false, _) => file.strip_prefix(&self.path)?.as_os_str(),
+            (false, _) => file.strip_prefix(&*self.path)?.as_os_str(),
         };
         let name = name.to_str().with_context(|| format!("rename {file:?}: S3 names are UTF-8"))?;
         Ok(self.to.join(name))

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use daemon::words::{count, size};
 use serde::Serialize;
 
@@ -11,11 +11,18 @@ use serde::Serialize;
 #[derive(Clone, Copy)]
 pub struct Output {
     json: bool,
+    is_stdout_taken: bool,
 }
 
 impl Output {
     pub fn new(json: bool) -> Self {
-        Self { json }
+        Self { json, is_stdout_taken: false }
+    }
+
+    /// For a command that writes a file to stdout. Its results go to stderr.
+    pub(crate) fn leaving_stdout(self) -> Result<Self> {
+        ensure!(!self.json, "`-` and --json both need standard output: leave one out");
+        Ok(Self { is_stdout_taken: true, ..self })
     }
 
     pub fn is_json(self) -> bool {
@@ -25,6 +32,10 @@ impl Output {
     /// Prints one result. A reader that has seen enough, like `head`, is no reason to stop working.
     pub fn show(self, value: impl Serialize, words: impl Display) -> Result<()> {
         let text = if self.json { serde_json::to_string(&value)? } else { words.to_string() };
+        if self.is_stdout_taken {
+            note(text);
+            return Ok(());
+        }
         match writeln!(io::stdout(), "{text}") {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             written => written.context("cannot write the output"),

@@ -10,6 +10,7 @@ use client::s3::{Listed, S3, S3Error};
 use protocol::Receipt;
 
 use crate::options::warn_if_out_of_date;
+use crate::values::refuse_dash;
 
 use super::retry::{despite_outages, despite_proxy_errors};
 
@@ -178,6 +179,7 @@ impl FromStr for Source {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.starts_with(SCHEME) {
             true => text.parse().map(Self::Gateway),
+            false if let Err(why) = refuse_dash(Path::new(text)) => Err(why),
             false if Path::new(text).is_dir() => Ok(Self::Receipts(text.into())),
             false => Ok(Self::Receipt(text.into())),
         }

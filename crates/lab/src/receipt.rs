@@ -1,6 +1,7 @@
 //! `receipt` and `verify`.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,8 +11,8 @@ use client::s3::S3;
 use daemon::FileError;
 use jiff::Timestamp;
 use protocol::{Calendar, Form, NetworkKey, Quote, Receipt, SavedReplica, Sha256, Window};
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::Place;
@@ -20,17 +21,20 @@ use super::dates::{ask_for_calendar, ask_for_end, timestamp};
 use super::drawer::DrawerOption;
 use super::keyless::{KeylessReceipt, LIMITS, Shown, printable};
 use super::lab_key::{Encrypting, LabKey};
+use super::pipe::CANNOT_WRITE;
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
 use crate::output::{Output, count, note, one_line, size};
+use crate::values::PathOrDash;
 
 #[derive(Args)]
 pub struct FetchReceipt {
     /// The file.
     #[arg(value_name = "s3://BUCKET/KEY")]
     file: Place,
-    /// Where to write the receipt. Whoever has it can read the file, so keep it as secret.
+    /// Where to write the receipt, or `-` for standard output. Whoever has it can read the file, so
+    /// keep it as secret.
     #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    out: PathOrDash,
     /// Leave out the keys and the grants to read, so that it can be shown to anyone. It still proves
     /// which name, size and checksums were saved.
     // It gains evidence that opens nothing. Off by default, since such a receipt cannot read the
@@ -48,6 +52,7 @@ pub struct FetchReceipt {
 
 impl FetchReceipt {
     pub async fn run(self, out: Output) -> Result<()> {
+        let out = if self.out.is_dash() { out.leaving_stdout()? } else { out };
         let s3 = self.endpoint.connect()?;
         let checker = self.trust.checker()?;
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
@@ -66,10 +71,10 @@ impl FetchReceipt {
         let advice = if self.keyless {
             let ends = end_date(ask_for_calendar(&self.trust).await, receipt.ends());
             let computed = drawer.hash_of(&receipt).map(|hashed| hashed.sha256);
-            write_json(&self.out, &KeylessReceipt::of(&receipt, computed, ends))?;
+            self.write(&KeylessReceipt::of(&receipt, computed, ends))?;
             "it gives the file's name, size and checksum, and cannot open it"
         } else {
-            write_json(&self.out, &receipt)?;
+            self.write(&receipt)?;
             "keep it safe, since whoever has it can read the file"
         };
         let path = self.out.to_string_lossy();
@@ -77,6 +82,14 @@ impl FetchReceipt {
             json!({ "url": self.file.to_string(), "receipt": path }),
             format_args!("wrote {path}: {advice}"),
         )
+    }
+
+    fn write(&self, receipt: &impl Serialize) -> Result<()> {
+        match self.out.is_dash() {
+            true => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(receipt)?)
+                .context(CANNOT_WRITE),
+            false => write_json(&self.out, receipt),
+        }
     }
 }
 

@@ -1,5 +1,8 @@
 //! Values that people type. A slip is caught here, before anything rests on it.
 
+use std::ffi::OsString;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -38,4 +41,36 @@ pub fn duration(text: &str) -> Parsed<Duration> {
     let time = text.parse::<jiff::Span>().and_then(|span| span.to_duration(days_of_24_hours));
     let time = time.ok().filter(|time| time.as_millis() > 0);
     time.map(|time| time.unsigned_abs()).ok_or("write it with its unit, as in 90m, 4h or 1d")
+}
+
+/// A path, or `-` for standard input or output. An argument that is a plain `PathBuf` refuses `-`.
+#[derive(Clone)]
+pub struct PathOrDash(pub PathBuf);
+
+impl PathOrDash {
+    pub fn is_dash(&self) -> bool {
+        self.0.as_os_str() == "-"
+    }
+}
+
+impl From<OsString> for PathOrDash {
+    fn from(path: OsString) -> Self {
+        Self(path.into())
+    }
+}
+
+impl Deref for PathOrDash {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.0
+    }
+}
+
+/// Whoever types it means standard input or output, and would get a file of that name.
+pub fn refuse_dash(path: &Path) -> Parsed<()> {
+    match path.as_os_str() == "-" {
+        true => Err("`-` cannot stand for standard input or output here: name a file, or `./-`"),
+        false => Ok(()),
+    }
 }

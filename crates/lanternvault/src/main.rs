@@ -13,8 +13,9 @@ use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Id, Parser, Subcommand};
 use clap_complete::generate;
+use lab::values::PathOrDash;
 use lab::{options, output, values};
 use protocol::Release;
 
@@ -162,10 +163,16 @@ impl Command {
 fn parse() -> Result<Arguments, clap::Error> {
     let matches = Arguments::command().try_get_matches()?;
     for command in iter::successors(Some(&matches), |it| Some(it.subcommand()?.1)) {
-        let paths =
-            command.ids().filter_map(|id| command.try_get_many::<PathBuf>(id.as_str()).ok());
-        (paths.flatten().flatten().try_for_each(|path| daemon::refuse_tilde(path)))
-            .map_err(|error| clap::Error::raw(ErrorKind::ValueValidation, error))?;
+        let invalid = |why: String| clap::Error::raw(ErrorKind::ValueValidation, why);
+        for id in command.ids().map(Id::as_str) {
+            for path in command.try_get_many::<PathBuf>(id).ok().flatten().into_iter().flatten() {
+                daemon::refuse_tilde(path).map_err(|error| invalid(error.to_string()))?;
+                values::refuse_dash(path).map_err(|why| invalid(why.into()))?;
+            }
+            if let Ok(Some(path)) = command.try_get_one::<PathOrDash>(id) {
+                daemon::refuse_tilde(path).map_err(|error| invalid(error.to_string()))?;
+            }
+        }
     }
     Arguments::from_arg_matches(&matches)
 }
