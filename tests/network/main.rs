@@ -20,6 +20,7 @@ mod deploy;
 mod devnet;
 mod disks;
 mod divergence;
+mod dry_runs;
 mod early_upgrades;
 mod emergency;
 mod encryption;

@@ -15,6 +15,7 @@ use client::Checker;
 use client::s3::{Listed, S3, S3Error};
 use jiff::Timestamp;
 use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, TenantId, VersionId};
+use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use super::Place;
@@ -150,8 +151,18 @@ impl DrawerOption {
         self.open(network).and_then(|_| self.find_own(network))
     }
 
-    /// For a command that keeps no receipt, and so makes no folder.
-    pub(super) fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
+    /// Fails where [`Self::open_own`] or the keeping of a receipt would, and makes no folder.
+    pub(super) fn rehearse_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
+        let drawer = self.find_own(network)?;
+        let folder = std::path::absolute(&drawer.folder)?;
+        let nearest = folder.ancestors().find(|path| path.symlink_metadata().is_ok());
+        // The dot makes it fail for what is not a folder.
+        access(nearest.unwrap_or(&folder).join("."), Access::WRITE_OK)
+            .with_context(|| cannot_keep(&drawer.folder))?;
+        Ok(drawer)
+    }
+
+    fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
         let drawer = self.find(network)?;
         let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
         Ok(OwnDrawer { drawer, owner: Arc::new(owner), lone_marks: Arc::default() })

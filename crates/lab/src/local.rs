@@ -31,6 +31,9 @@ use crate::values::PathOrDash;
 /// The most links that we follow by hand, to learn whether a path loops or is only too long.
 const MOST_LINKS: u32 = 400;
 
+/// S3's limit.
+const MAX_KEY_BYTES: usize = 1024;
+
 /// `*` stays within one name, and `**` crosses folders.
 const GLOBBING: MatchOptions = MatchOptions {
     case_sensitive: true,
@@ -357,6 +360,14 @@ fn warn_if_not_kept(entry: &DirEntry, note: impl Fn(Arguments)) {
 }
 
 impl Local {
+    /// Fails for what would stop this file's upload, whatever the gateway's state.
+    pub(super) fn check_sendable(&self, s3: &S3) -> Result<()> {
+        let Self { path, place: Place { bucket, key }, .. } = self;
+        ensure!(key.len() <= MAX_KEY_BYTES, "its name would be longer than {MAX_KEY_BYTES} bytes");
+        s3.upload(bucket, key, path, &[])?;
+        File::open(path).map(drop).context("cannot read the file")
+    }
+
     /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name,
     /// in a version that is no step back from the lab's `own`. Neither a size nor a date is believed.
     /// It fails if that name's file may be under a key of the lab's, which an upload would leave off.

@@ -114,7 +114,7 @@ impl Put {
         let TransferOptions { endpoint, trust, drawer } = &self.options;
         let (s3, network) = (endpoint.connect()?, trust.key()?);
         let drawer =
-            if self.dry_run { drawer.find_own(network) } else { drawer.open_own(network) }?;
+            if self.dry_run { drawer.rehearse_own(network) } else { drawer.open_own(network) }?;
         let reached = first_answer(async || s3.account().await).await;
         if reached.is_ok() {
             drawer.check_account(despite_outages(async || s3.account().await).await)?;

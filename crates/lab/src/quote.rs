@@ -18,11 +18,11 @@ use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
-use super::retry::{despite_outages, first_answer};
+use super::retry::{despite_one_bad_gateway, despite_outages, first_answer};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
-use crate::output::{Output, count, note, size};
+use crate::output::{Output, count, note, one_line, size};
 
 #[derive(Args)]
 pub struct AskQuote {
@@ -86,7 +86,11 @@ impl<'a> Plan<'a> {
         let checks = stream::iter(files).map(async |file| {
             let _turn = turns.take(file.size_bytes).await;
             let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key)).await;
-            kept.map(|kept| (file, kept.is_some())).with_context(|| file.path.display().to_string())
+            let is_saved = kept.and_then(|kept| match kept {
+                Some(_) => Ok(true),
+                None => file.check_sendable(s3).map(|()| false),
+            });
+            is_saved.map(|it| (file, it)).with_context(|| file.path.display().to_string())
         });
         let at_once = within_open_files(CHECKS_AT_ONCE * SMALL_PER_LARGE);
         let checks: Vec<_> = checks.buffered(at_once).collect().await;
@@ -109,6 +113,11 @@ impl<'a> Plan<'a> {
         failures: Vec<anyhow::Error>,
         out: Output,
     ) -> Result<()> {
+        if let Some((Local { path, place, .. }, _)) = self.files.iter().find(|(_, saved)| !saved) {
+            let upload = s3.upload(&place.bucket, &place.key, path, &[])?;
+            let allowed = despite_one_bad_gateway(async || upload.rehearse().await).await;
+            allowed.context("no file would be saved")?;
+        }
         for (Local { path, place, size_bytes, .. }, is_saved) in &self.files {
             let line = json!({
                 "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
@@ -131,18 +140,26 @@ impl<'a> Plan<'a> {
 
     /// Fails if the credit is short, or if some entry could not be saved.
     fn verdict(self, quote: &Quote, failures: Vec<anyhow::Error>) -> Result<()> {
-        let &Quote { price, balance, ref outlook, .. } = quote;
-        ensure!(
-            price <= balance,
-            "that is more than you have: ask whoever runs the gateway for credit"
-        );
-        ensure!(
-            price == Credits::ZERO || price + outlook.reserve <= balance,
-            "that would take some of the {} kept for your files' next renewals: ask whoever runs \
-             the gateway for credit",
-            count(outlook.reserve.0, "credit")
-        );
         let failures = self.failures.into_iter().chain(failures).map(Err);
-        fail_if_any(self.files.iter().map(|_| Ok(())).chain(failures))
+        let entries = fail_if_any(self.files.iter().map(|_| Ok(())).chain(failures));
+        let credit = check_affordable(quote);
+        if let (Err(failure), Err(_)) = (&entries, &credit) {
+            note(one_line(failure));
+        }
+        credit.and(entries)
     }
+}
+
+fn check_affordable(&Quote { price, balance, ref outlook, .. }: &Quote) -> Result<()> {
+    ensure!(
+        price <= balance,
+        "that is more than you have: ask whoever runs the gateway for credit"
+    );
+    ensure!(
+        price == Credits::ZERO || price + outlook.reserve <= balance,
+        "that would take some of the {} kept for your files' next renewals: ask whoever runs \
+         the gateway for credit",
+        count(outlook.reserve.0, "credit")
+    );
+    Ok(())
 }

@@ -18,6 +18,7 @@ use super::multipart::{MIN_PART_BYTES, Multipart};
 use super::{Listed, S3, S3Error, SIGNATURE_LIFE, escaped};
 
 const CONTENT_MD5: &str = "content-md5";
+const NO_UPLOAD: &str = "dry-run";
 const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// One file on its way to one name. It remembers how far it has got, for another attempt.
@@ -55,6 +56,18 @@ impl<'a> Upload<'a> {
         match self.attempt(report).await {
             Err(error) if error.has_code("PreconditionFailed") => Err(S3Error::Encrypted),
             outcome => outcome,
+        }
+    }
+
+    /// Fails if the gateway would not let this key upload to this name. It sends a part of an upload
+    /// that cannot exist, which is judged as any write is, and can change nothing.
+    pub async fn rehearse(&self) -> Result<(), S3Error> {
+        let part = self.bucket.upload_part(Some(&self.s3.credentials), self.key, 1, NO_UPLOAD);
+        match self.s3.send_body(self.s3.request(Method::PUT, part, &[]), 0, "".into()).await {
+            Err(error) if error.has_code("NoSuchUpload") || error.has_code("NoSuchBucket") => {
+                Ok(())
+            }
+            outcome => outcome.and(Err(S3Error::Malformed)),
         }
     }
 
