@@ -26,4 +26,12 @@ In the first case we did not let the later deletion win by itself. It may be of 
 
 **The tests** are `a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old` and `nor_do_they_if_both_gave_one_version_or_the_key_is_not_told_its_shard`.
 
-**The cost.** After a move, a deletion needs one `audit --accept-deletions --moved`, or an `rm` at the old shard too. If a key is not told its tenant, lists no file, and is used with the receipts of just one other shard, the name is still all that `--accept-deletions` has to go by. `a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts` is expected to fail.
+**The cost.** After a move, a deletion needs one `audit --accept-deletions --moved`, or an `rm` at the old shard too.
+
+## A name is no evidence of a shard
+
+A key that is not told its tenant, lists no file, and was used with the receipts of just one other shard still marked those, since the name was all that it had to go by. Now `--accept-deletions` refuses whenever neither the gateway nor a receipt says whose the key is. That replaced the two checks that guessed.
+
+**The cost.** A read-only key for one bucket cannot accept the deletion of a folder's last file. A key that may write can.
+
+**The test** is `a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts`.

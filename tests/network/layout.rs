@@ -288,7 +288,6 @@ async fn a_file_is_saved_at_a_new_shard_just_after_the_old() {
 
 /// See `journal/bug-rm-marked-another-shards-receipt.md`.
 #[tokio::test]
-#[should_panic(expected = "it has marked another shard's receipt")]
 async fn a_read_only_key_marks_nothing_in_a_folder_that_has_only_another_shard_s_receipts() {
     let script = r#"
         ( . net/shards/new/env; lanternvault put file s3://lab/ --receipts moved --tenant lab )

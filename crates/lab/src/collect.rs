@@ -177,8 +177,7 @@ impl Collect {
             let tenant = drawer.confirm_tenant(s3, &self.place, files).await?;
             // A file that the lab still has is not one that its sync deleted.
             let is_deleted = |file: &mut Place| {
-                !copies.contains_key(&file.key)
-                    && kept.files[&file.key].may_go_with(tenant.as_ref(), false)
+                !copies.contains_key(&file.key) && kept.files[&file.key].may_go_with(&tenant, false)
             };
             let mut deleted = Vec::new();
             for file in missing.extract_if(.., is_deleted) {
@@ -186,7 +185,7 @@ impl Collect {
                 note(format_args!("recorded the deletion of {file}"));
                 deleted.push(file.key);
             }
-            note_hidden_by_others(s3, drawer, tenant.as_ref(), reached, deleted).await;
+            note_hidden_by_others(s3, drawer, &tenant, reached, deleted).await;
         }
         let missing = BTreeSet::from_iter(missing);
         let unsaved = copies

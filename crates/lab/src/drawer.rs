@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::{Listed, S3, S3Error};
@@ -196,34 +196,28 @@ impl OwnDrawer {
         account.tenant.map(|tenant| self.owner.check(&tenant).map(|()| tenant)).transpose()
     }
 
-    /// For a command that records deletions, which must not be another tenant's. If the gateway does
-    /// not say whose the key is, a receipt of one of the listed files does. Returns the tenant if it
-    /// is known, since `--tenant` fits its namesakes at other gateways too.
+    /// For a command that records deletions, which must not be another tenant's or another shard's. If
+    /// the gateway does not say whose the key is, a receipt of one of the listed files does.
+    /// `--tenant` cannot, since it fits its namesakes at other shards too.
     pub(super) async fn confirm_tenant(
         &self,
         s3: &S3,
         place: &Place,
         files: &[Listed],
-    ) -> Result<Option<TenantId>> {
+    ) -> Result<TenantId> {
         let account = despite_proxy_errors(async || s3.account().await).await;
         if let Some(tenant) = self.check_account(account)? {
-            return Ok(Some(tenant));
+            return Ok(tenant);
         }
         for file in files.iter().map(|file| place.with_key(file.key.clone())) {
             if let Ok(shown) = fetch_checked(s3, &file, &self.checker).await {
-                return self.check_tenant(&shown).map(|()| Some(tenant_of(&shown)));
+                return self.check_tenant(&shown).map(|()| tenant_of(&shown));
             }
         }
-        ensure!(
-            self.owner.is_named(),
-            "the gateway does not say whose this access key is, so pass --tenant with yours"
-        );
-        ensure!(
-            self.scan(place).tenants.keys().filter(|it| self.owner.includes(it)).count() <= 1,
-            "you have receipts from several shards, and the gateway does not say which this access \
-             key is of, so use a key with no limits"
-        );
-        Ok(None)
+        bail!(
+            "the gateway does not say whose this access key is, and shows no receipt that could, so \
+             no deletion is recorded: use a key that may write"
+        )
     }
 
     /// Fails if a verified receipt from the gateway is another tenant's.
@@ -302,7 +296,7 @@ impl OwnDrawer {
         let version = shown.claim.entry.label.version;
         let path = self.path_of_version(&Place::of(shown), version, "receipt");
         let mut marks = deletion_marks().into_iter().chain([SUPERSEDED.into()]);
-        own.is_some_and(|own| own.is_of(Some(&tenant_of(shown))) && own.version() > version)
+        own.is_some_and(|own| own.is_of(&tenant_of(shown)) && own.version() > version)
             || marks.any(|mark| path.with_extension(mark).is_file())
             || (!path.exists() && self.lone_marks.has_one_after(&path))
     }
@@ -358,7 +352,7 @@ impl OwnDrawer {
     pub(super) fn note_arrival(&self, own: &Own, hidden: u64) -> Result<()> {
         if hidden > own.version() {
             let tenant = tenant_of(&own.receipt);
-            self.note_deletion_of(&Place::of(&own.receipt), hidden, Some(&tenant))?;
+            self.note_deletion_of(&Place::of(&own.receipt), hidden, &tenant)?;
         }
         self.note_deletion(own)
     }
@@ -382,10 +376,10 @@ impl OwnDrawer {
         &self,
         file: &Place,
         version: u64,
-        tenant: Option<&TenantId>,
+        tenant: &TenantId,
     ) -> Result<()> {
         let kept = read_checked(&self.path_of_version(file, version, "receipt"), &self.checker);
-        if kept.ok().zip(tenant).is_some_and(|(kept, tenant)| tenant_of(&kept) != *tenant) {
+        if kept.is_ok_and(|kept| tenant_of(&kept) != *tenant) {
             return Ok(());
         }
         make_mark(&self.path_of_version(file, version, DELETED))

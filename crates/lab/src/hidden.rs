@@ -19,7 +19,7 @@ use crate::output::{note, one_line};
 pub(super) async fn note_hidden(
     s3: &S3,
     drawer: &OwnDrawer,
-    tenant: Option<&TenantId>,
+    tenant: &TenantId,
     place: &Place,
     tombstones: BTreeMap<String, Option<u64>>,
 ) -> Result<()> {
@@ -53,7 +53,7 @@ pub(super) async fn note_hidden(
 pub(super) async fn note_hidden_by_others(
     s3: &S3,
     drawer: &OwnDrawer,
-    tenant: Option<&TenantId>,
+    tenant: &TenantId,
     place: &Place,
     keys: Vec<String>,
 ) {

@@ -83,15 +83,15 @@ impl Own {
         std::iter::once(self.receipt.clone()).chain(others)
     }
 
-    /// Whether it is this tenant's, if one is known.
-    pub(super) fn is_of(&self, tenant: Option<&TenantId>) -> bool {
-        tenant.is_none_or(|tenant| *tenant == tenant_of(&self.receipt))
+    /// Whether it is this tenant's, at this shard.
+    pub(super) fn is_of(&self, tenant: &TenantId) -> bool {
+        *tenant == tenant_of(&self.receipt)
     }
 
     /// Whether its absence from this tenant's listing may be recorded as its deletion. A trial copy
     /// at another shard leaves the same receipts as a move, so only the lab can tell them apart.
-    pub(super) fn may_go_with(&self, tenant: Option<&TenantId>, has_moved: bool) -> bool {
-        self.is_of(tenant) || (has_moved && self.deleted_elsewhere.as_ref() == tenant)
+    pub(super) fn may_go_with(&self, tenant: &TenantId, has_moved: bool) -> bool {
+        self.is_of(tenant) || (has_moved && self.deleted_elsewhere.as_ref() == Some(tenant))
     }
 
     /// What is said of it when the gateway does not list it, given the usual advice.

@@ -79,9 +79,9 @@ impl Remove {
         }
         let mut tenant = None;
         if let Some(drawer) = &drawer {
-            tenant = drawer.confirm_tenant(&s3, place, &files).await?;
-            if !own.values().all(|own| own.is_of(tenant.as_ref())) {
-                own = drawer.own_of(place, tenant.as_ref()).files;
+            let tenant = &*tenant.insert(drawer.confirm_tenant(&s3, place, &files).await?);
+            if !own.values().all(|own| own.is_of(tenant)) {
+                own = drawer.own_of(place, Some(tenant)).files;
             }
         }
         let tombstones = RefCell::new(BTreeMap::new());
@@ -98,10 +98,10 @@ impl Remove {
         });
         let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
         let mut recorded = Ok(());
-        if let Some(drawer) = &drawer {
+        if let (Some(drawer), Some(tenant)) = (&drawer, &tenant) {
             let tombstones = tombstones.take();
             let deleted = Vec::from_iter(tombstones.keys().filter_map(|key| own.get(key)));
-            let noted = note_hidden(&s3, drawer, tenant.as_ref(), wanted, tombstones).await;
+            let noted = note_hidden(&s3, drawer, tenant, wanted, tombstones).await;
             recorded = noted.and(drawer.sync());
             // Until now, only the ids could tell a later command that a renewed version is deleted.
             if recorded.is_ok() {

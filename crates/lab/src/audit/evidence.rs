@@ -210,7 +210,7 @@ impl Auditor {
         let accepts_deletions = deletions != Deletions::Refused && is_current;
         let has_moved = deletions == Deletions::AfterAMove;
         let tenant = match accepts_deletions {
-            true => self.drawer.confirm_tenant(&self.s3, place, &listing).await?,
+            true => Some(self.drawer.confirm_tenant(&self.s3, place, &listing).await?),
             false => None,
         };
         let listed = |key| (key, Witnesses { listed: true, ..Witnesses::default() });
@@ -224,7 +224,7 @@ impl Auditor {
                 listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
             } else if self.drawer.is_own_deletion(&own, &self.s3).await {
                 continue;
-            } else if accepts_deletions && was_sought && own.may_go_with(tenant.as_ref(), has_moved)
+            } else if was_sought && tenant.as_ref().is_some_and(|it| own.may_go_with(it, has_moved))
             {
                 match self.drawer.note_deletion(&own) {
                     Ok(()) => note(format_args!("recorded the deletion of {file}")),
@@ -238,7 +238,9 @@ impl Auditor {
             }
         }
         let reached = reached.as_ref().unwrap_or(place);
-        note_hidden_by_others(&self.s3, &self.drawer, tenant.as_ref(), reached, deleted).await;
+        if let Some(tenant) = &tenant {
+            note_hidden_by_others(&self.s3, &self.drawer, tenant, reached, deleted).await;
+        }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
     }
