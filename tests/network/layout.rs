@@ -264,7 +264,6 @@ async fn a_file_that_is_deleted_at_a_new_shard_is_not_restored_from_the_old() {
 
 /// See `journal/bug-shards-number-versions-apart.md`.
 #[tokio::test]
-#[should_panic(expected = "a later receipt for this name from another tenant or gateway")]
 async fn a_file_is_saved_at_a_new_shard_just_after_the_old() {
     let home = tempfile::tempdir().unwrap();
     let shards = ["old", "new"].map(|name| format!("shards.{name}.{ONE_GATEWAY}\n"));

@@ -68,6 +68,7 @@ mod s3;
 mod secrets;
 mod self_copies;
 mod settings;
+mod shared_receipts;
 mod standard_output;
 mod statements;
 mod stock_clients;

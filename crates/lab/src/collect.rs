@@ -13,7 +13,7 @@ use daemon::lock;
 use daemon::words::grouped;
 use futures::{StreamExt, stream};
 use glob::Pattern;
-use protocol::Receipt;
+use protocol::{Receipt, TenantId};
 use serde_json::json;
 
 use super::contents::{Likeness, OLDER, likeness};
@@ -76,6 +76,8 @@ pub struct Collect {
 
 struct Collector {
     s3: S3,
+    /// Whose the gateway says that the access key is, if it says.
+    tenant: Option<TenantId>,
     drawer: OwnDrawer,
     /// As they were when the command began.
     kept: Kept,
@@ -115,7 +117,7 @@ impl Collect {
             None => Walked::default(),
         };
         let drawer = self.options.own_drawer()?;
-        drawer.check_gateway(&s3).await?;
+        let tenant = drawer.check_gateway(&s3).await?;
         let upkeep = Upkeep::if_named(&self.options.trust).await.context(NO_VERIFIERS)?;
         // A file that is saved between these two must not look as if it were missing.
         let mut kept = drawer.own(place);
@@ -128,6 +130,7 @@ impl Collect {
         let collector = Collector {
             versions: place.versions(&s3).await?,
             s3,
+            tenant,
             drawer,
             kept,
             upkeep,
@@ -212,6 +215,7 @@ impl Collector {
         // A gateway that rescues a file keeps its version, so only the proofs show the need of a
         // new receipt.
         if let Some(own) = own.filter(|own| !own.is_deleted)
+            && self.tenant.as_ref().is_none_or(|tenant| own.is_of(tenant))
             && self.versions.get(&file.key) == Some(&own.version())
             && self.is_for_copy(own, copy).await
             && self.is_kept(&own.receipt).await?

@@ -12,12 +12,14 @@ use metadata::encryption::encrypted_parts;
 use protocol::{Part, PlacedPiece, Receipt};
 use serde::Serialize;
 
+use super::tenants::tenant_of;
+
 /// What two receipts show about each other without reading anything.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Likeness {
     /// They name the same ciphertext under the same keys.
     Same,
-    /// The one shown has an earlier version number.
+    /// The one shown has an earlier version number, from the same shard.
     Older,
     /// Their sizes or stated checksums differ.
     Different,
@@ -36,7 +38,7 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
         || (is_cut_alike && both_parts().any(|(a, b)| a.checksum != b.checksum));
     // A SHA-256 that the lab's own receipt lacks has never been checked.
     let adds_a_hash = ours.label.sha256.is_none() && theirs.label.sha256.is_some();
-    if theirs.label.version < ours.label.version {
+    if theirs.label.version < ours.label.version && tenant_of(own) == tenant_of(shown) {
         Likeness::Older
     } else if is_stated_different {
         Likeness::Different

@@ -1,4 +1,5 @@
 //! Where a lab keeps its checked receipts: `FOLDER/BUCKET/KEY.VERSION.receipt`, for its eyes only.
+//! Those of another shard than the folder's own are `KEY.VERSION-GATEWAY.receipt`.
 //! [`super::kept`] says what the marks beside them mean.
 
 use std::collections::BTreeMap;
@@ -6,13 +7,14 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::{Listed, S3, S3Error};
+use daemon::lock;
 use jiff::Timestamp;
 use protocol::{DeletionId, Form, NetworkKey, Quote, Receipt, Sha256, TenantId, VersionId};
 use rustix::fs::{Access, access};
@@ -22,12 +24,12 @@ use super::Place;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::hidden::hidden_by_attempt;
 use super::kept::{
-    DELETED, DELETING, Damage, LoneMarks, Own, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
-    path_of_version, read_checked, stem_of,
+    DELETED, DELETING, Damage, LoneMarks, Own, RANK, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
+    read_checked, stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::retry::despite_proxy_errors;
-use super::tenants::{Owner, PIN, describe, leave_unpinned, tenant_of};
+use super::tenants::{Owner, PIN, describe, leave_unpinned, pinned, tenant_of};
 use crate::options::{read_json, write_json};
 use crate::output::note;
 
@@ -72,6 +74,8 @@ pub(super) struct OwnDrawer {
     drawer: Drawer,
     owner: Arc<Owner>,
     lone_marks: Arc<LoneMarks>,
+    /// Of the receipts that this command has read, also those that do not count.
+    top_ranks: Arc<Mutex<BTreeMap<TenantId, u64>>>,
 }
 
 /// What the lab's receipts say of a file or a folder.
@@ -118,9 +122,10 @@ pub(super) struct Hashed {
 /// Whether `put` may have written this path in the drawer, which can hold the lab's data too.
 pub(super) fn is_kept_name(path: &Path) -> bool {
     let ending = path.extension().and_then(|it| it.to_str()).unwrap_or_default();
-    let has_ending = ["receipt", SUPERSEDED].contains(&ending) || ending.starts_with("old-");
+    let has_ending = ["receipt", SUPERSEDED, RANK].contains(&ending) || ending.starts_with("old-");
     let stem = path.with_extension("");
     let version = stem.extension().and_then(|it| it.to_str()).unwrap_or_default();
+    let version = version.split_once('-').map_or(version, |(version, _)| version);
     let has_version =
         u64::from_str_radix(version, 16).is_ok_and(|it| VersionId(it).to_string() == version);
     [PIN, ".sha256"].iter().any(|folder| path.starts_with(folder)) || (has_ending && has_version)
@@ -165,7 +170,8 @@ impl DrawerOption {
     fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
         let drawer = self.find(network)?;
         let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
-        Ok(OwnDrawer { drawer, owner: Arc::new(owner), lone_marks: Arc::default() })
+        let (lone_marks, top_ranks) = Default::default();
+        Ok(OwnDrawer { drawer, owner: Arc::new(owner), lone_marks, top_ranks })
     }
 }
 
@@ -180,9 +186,9 @@ impl std::ops::Deref for OwnDrawer {
 impl OwnDrawer {
     /// Fails if the gateway serves another network, or says that the access key is another tenant's.
     /// It passes if there is no answer, so each receipt must still be checked before it is acted on.
-    pub(super) async fn check_gateway(&self, s3: &S3) -> Result<()> {
-        let Ok(account) = s3.account().await else { return Ok(()) };
-        self.check_account(Ok(account)).map(drop)
+    pub(super) async fn check_gateway(&self, s3: &S3) -> Result<Option<TenantId>> {
+        let Ok(account) = s3.account().await else { return Ok(None) };
+        self.check_account(Ok(account))
     }
 
     /// The same for a command that acts before it sees a receipt, and so needs an answer. Returns
@@ -233,6 +239,7 @@ impl OwnDrawer {
     /// The same for only the tenant that [`Self::confirm_tenant`] gave.
     pub(super) fn own_of(&self, place: &Place, only: Option<&TenantId>) -> Kept {
         let mut scan = self.scan(place);
+        lock(&self.top_ranks).extend(scan.top_ranks());
         let files = scan.take(|it| self.owner.includes(it) && only.is_none_or(|only| only == it));
         for other in scan.tenants.keys().filter(|_| !self.owner.is_named()) {
             note(format_args!("leaving out the receipts for {place} of {}", describe(other)));
@@ -271,17 +278,19 @@ impl OwnDrawer {
         is_checked: bool,
     ) -> Result<Option<PathBuf>> {
         self.owner.admit(&tenant_of(receipt))?;
-        let is_stale = s3.may_be_stale();
-        if is_stale && self.knows_better(receipt, own) {
+        let (is_stale, path) = (s3.may_be_stale(), self.path_for(receipt));
+        if is_stale && self.knows_better(receipt, &path, own) {
             return Ok(None);
         }
-        let version = receipt.claim.entry.label.version;
-        let unchecked = self.path_of_version(&Place::of(receipt), version, UNCHECKED);
-        // The mark is made first, so that an interruption never leaves the receipt without it.
+        let unchecked = path.with_extension(UNCHECKED);
+        // These marks are made first, so that an interruption never leaves the receipt without them.
+        if !is_stale && own.is_none_or(|own| own.path != path || own.is_deleted) {
+            self.rank_first(receipt, &path).with_context(|| cannot_keep(&self.folder))?;
+        }
         if !is_checked {
             make_mark(&unchecked).with_context(|| cannot_keep(&self.folder))?;
         }
-        let path = self.keep(receipt)?;
+        self.keep(receipt, &path)?;
         if !is_stale {
             self.overrule(receipt, &path, own)?;
         }
@@ -291,36 +300,43 @@ impl OwnDrawer {
         Ok(Some(path))
     }
 
+    /// Puts a receipt above those from the tenant's other shards, if its number does not.
+    fn rank_first(&self, receipt: &Receipt, path: &Path) -> io::Result<()> {
+        let tenant = tenant_of(receipt);
+        let is_rival = |it: &&TenantId| it.name == tenant.name && it.gateway != tenant.gateway;
+        let top = lock(&self.top_ranks).iter().filter(|it| is_rival(&it.0)).map(|it| *it.1).max();
+        let Some(top) = top.filter(|top| *top >= receipt.claim.entry.label.version) else {
+            return Ok(());
+        };
+        path.parent().map_or(Ok(()), make_private)?;
+        let rank = top.saturating_add(1).to_string();
+        daemon::write_atomically(&path.with_extension(RANK), rank.as_bytes())
+    }
+
     /// Whether the folder records something later than this version: another one, or a deletion.
-    fn knows_better(&self, shown: &Receipt, own: Option<&Own>) -> bool {
-        let version = shown.claim.entry.label.version;
-        let path = self.path_of_version(&Place::of(shown), version, "receipt");
+    fn knows_better(&self, shown: &Receipt, path: &Path, own: Option<&Own>) -> bool {
         let mut marks = deletion_marks().into_iter().chain([SUPERSEDED.into()]);
-        own.is_some_and(|own| own.is_of(&tenant_of(shown)) && own.version() > version)
+        own.is_some_and(|own| own.outdates(shown))
             || marks.any(|mark| path.with_extension(mark).is_file())
-            || (!path.exists() && self.lone_marks.has_one_after(&path))
+            || (!path.exists() && self.lone_marks.has_one_after(path))
     }
 
     /// Changes the marks so that this receipt, which is kept at `path`, is the one that counts.
     fn overrule(&self, receipt: &Receipt, path: &Path, own: Option<&Own>) -> Result<()> {
-        let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
         // If the file stood when this command began, a mark is from an `rm` that the gateway may
         // have taken after it showed this receipt.
         let stood = own.is_some_and(|own| own.path == path && !own.is_deleted);
         // So is a new mark of a version that the lab had no receipt for.
-        let is_new =
-            own.is_none_or(|own| !own.versions.contains(&receipt.claim.entry.label.version));
+        let is_new = own.is_none_or(|own| !own.has_had(receipt));
         let marked = path.with_extension(DELETED).metadata().and_then(|it| it.modified());
         let stood = stood || (is_new && marked.is_ok_and(|time| time > self.opened));
         let mark = || {
             let marks = deletion_marks().into_iter().chain([SUPERSEDED, DELETING].map(Into::into));
             let marks = marks.map(|mark| path.with_extension(mark));
             marks.filter(|mark| !stood && mark.is_file()).try_for_each(fs::remove_file)?;
-            let own = own.filter(|own| tenant_of(&own.receipt) == tenant);
-            let versions = own.iter().flat_map(|own| &own.versions);
-            versions.filter(|version| **version > receipt.claim.entry.label.version).try_for_each(
-                |version| make_mark(&self.path_of_version(&place, *version, SUPERSEDED)),
-            )
+            let versions = own.iter().flat_map(|own| own.versions_beside(receipt));
+            let mut later = versions.filter(|it| it.0 > receipt.claim.entry.label.version);
+            later.try_for_each(|(_, path)| make_mark(&path.with_extension(SUPERSEDED)))
         };
         mark().with_context(|| cannot_keep(&self.folder))
     }
@@ -329,8 +345,7 @@ impl OwnDrawer {
     /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
     /// If a gateway that is up to date still shows `own` itself, a mark of its deletion is wrong.
     pub(super) fn follow(&self, own: &Own, shown: &Receipt, s3: &S3) -> Result<()> {
-        let is_later =
-            shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown);
+        let is_later = !own.is_version_of(shown) && !own.outdates(shown);
         if is_later || own.is_back(shown) {
             let accept = if own.is_unchecked { Self::accept_unchecked } else { Self::accept };
             accept(self, shown, Some(own), s3)?;
@@ -360,8 +375,8 @@ impl OwnDrawer {
     /// For a file that the lab has put again. The gateway may know the id of an `rm` from before this
     /// command, and must not be able to pass off a removal of the new version as that one.
     pub(super) fn withdraw_attempts(&self, own: &Own, saved: &Receipt) {
-        let last = (own.version(), own.path.with_extension(DELETING));
-        for (version, mark) in own.earlier_attempts().chain([last]) {
+        for (version, path) in own.versions_beside(saved) {
+            let mark = path.with_extension(DELETING);
             let marked = mark.metadata().and_then(|it| it.modified());
             if version < saved.claim.entry.label.version && marked.is_ok_and(|it| it < self.opened)
             {
@@ -371,18 +386,13 @@ impl OwnDrawer {
     }
 
     /// The same for a version that has no receipt here, in case another command is about to keep one.
-    /// Two shards can give one number, so the receipt that is here may be another's.
     pub(super) fn note_deletion_of(
         &self,
         file: &Place,
         version: u64,
         tenant: &TenantId,
     ) -> Result<()> {
-        let kept = read_checked(&self.path_of_version(file, version, "receipt"), &self.checker);
-        if kept.is_ok_and(|kept| tenant_of(&kept) != *tenant) {
-            return Ok(());
-        }
-        make_mark(&self.path_of_version(file, version, DELETED))
+        make_mark(&self.path_of_version(file, version, tenant).with_extension(DELETED))
             .with_context(|| cannot_keep(&self.folder))
     }
 
@@ -430,32 +440,31 @@ impl Drawer {
     /// Keeps a receipt that the lab had as a file, perhaps from a collaborator.
     pub(super) fn keep_given(&self, receipt: &Receipt) -> Result<PathBuf> {
         leave_unpinned(&self.folder).with_context(|| cannot_keep(&self.folder))?;
-        self.keep(receipt)
+        let path = self.path_for(receipt);
+        self.keep(receipt, &path).map(|()| path)
     }
 
     /// Keeps a receipt, unless it is masked and the sealed one is here.
-    fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
+    fn keep(&self, receipt: &Receipt, path: &Path) -> Result<()> {
         let entry = &receipt.claim.entry;
-        let path = self.path_of_version(&Place::of(receipt), entry.label.version, "receipt");
         let says_more = |kept: Receipt| {
             kept.form() == Form::Sealed
                 && kept.claim.entry == *entry
                 && likeness(receipt, &kept) == Likeness::Same
         };
-        if receipt.form() == Form::Masked && read_checked(&path, &self.checker).is_ok_and(says_more)
+        if receipt.form() == Form::Masked && read_checked(path, &self.checker).is_ok_and(says_more)
         {
-            return Ok(path);
+            return Ok(());
         }
-        self.write(receipt)
+        self.write(receipt, path)
     }
 
     /// A new receipt is safe from a power cut only after [`Self::sync`], which does thousands at once.
     /// A gateway chooses version numbers, so reusing one must not replace the lab's own receipt.
-    fn write(&self, receipt: &Receipt) -> Result<PathBuf> {
+    fn write(&self, receipt: &Receipt, path: &Path) -> Result<()> {
         let label = &receipt.claim.entry.label;
-        let path = self.path_of_version(&Place::of(receipt), label.version, "receipt");
         let folder = path.parent().unwrap_or(&self.folder);
-        let kept = read_json::<Receipt>(&path, "a receipt").ok();
+        let kept = read_json::<Receipt>(path, "a receipt").ok();
         ensure!(
             kept.as_ref().is_none_or(|kept| have_same_checksums(kept, receipt)),
             "the gateway has given version {} to two different files, so do not trust it. \
@@ -478,7 +487,7 @@ impl Drawer {
             if path.exists() {
                 file.as_file().sync_all()?;
             }
-            let file = file.persist(&path)?;
+            let file = file.persist(path)?;
             if is_elsewhere {
                 rustix::fs::syncfs(file)?;
             }
@@ -487,12 +496,12 @@ impl Drawer {
         if kept.as_ref() != Some(receipt) {
             write().with_context(|| cannot_keep(folder))?;
         }
-        Ok(path)
+        Ok(())
     }
 
     /// Keeps a receipt in place of one for the same version, even a sealed one, whose copy is gone.
     pub(super) fn replace(&self, receipt: &Receipt) -> Result<()> {
-        self.write(receipt).and_then(|_| self.sync())
+        self.write(receipt, &self.path_for(receipt)).and_then(|()| self.sync())
     }
 
     pub(super) fn sync(&self) -> Result<()> {
@@ -535,8 +544,22 @@ impl Drawer {
         Ok(self.folder.join(".sha256").join(&name[..2]).join(name))
     }
 
-    fn path_of_version(&self, file: &Place, version: u64, ending: &str) -> PathBuf {
-        path_of_version(&self.path_of(file), version, ending)
+    fn path_for(&self, receipt: &Receipt) -> PathBuf {
+        let version = receipt.claim.entry.label.version;
+        self.path_of_version(&Place::of(receipt), version, &tenant_of(receipt))
+    }
+
+    /// Where a version's receipt is, or belongs. Two shards can give one number, and a stored folder
+    /// may have any shard's receipt under the plain name.
+    fn path_of_version(&self, file: &Place, version: u64, tenant: &TenantId) -> PathBuf {
+        let (stem, version) = (self.path_of(file), VersionId(version));
+        let plain = stem.with_added_extension(format!("{version}.receipt"));
+        let shard = tenant.gateway.to_string();
+        let apart = stem.with_added_extension(format!("{version}-{shard:.12}.receipt"));
+        let holder = read_checked(&plain, &self.checker).ok().map(|kept| tenant_of(&kept));
+        let holder = holder.or_else(|| pinned(&self.folder).ok().flatten());
+        let is_plain = holder.is_none_or(|it| it.gateway == tenant.gateway) && !apart.exists();
+        if is_plain { plain } else { apart }
     }
 
     fn path_of(&self, place: &Place) -> PathBuf {

@@ -4,8 +4,11 @@
 //! the lab's own word against that: `.superseded` if it has since accepted a lower version, and
 //! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has not finished.
 //! `.unchecked` says that the receipt was collected without being compared with the file's bytes.
+//!
+//! Each shard numbers versions by itself, so two shards' receipts are ordered by their ranks. A rank
+//! is the version, unless a `.rank` mark holds a higher number, which keeps the lab's own order.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{fs, io};
@@ -15,7 +18,7 @@ use client::Checker;
 use client::s3::{Credentials, S3};
 use daemon::lock;
 use itertools::Itertools;
-use protocol::{DeletionId, Receipt, TenantId, VersionId};
+use protocol::{DeletionId, Receipt, TenantId};
 use walkdir::WalkDir;
 
 use super::Place;
@@ -28,6 +31,7 @@ pub(super) const SUPERSEDED: &str = "superseded";
 pub(super) const DELETED: &str = "deleted";
 pub(super) const DELETING: &str = "deleting";
 pub(super) const UNCHECKED: &str = "unchecked";
+pub(super) const RANK: &str = "rank";
 
 pub(super) const DELETED_ELSEWHERE: &str = "you deleted its last version at one shard, and have not \
     deleted an earlier one at another. If both were meant to go, `rm` the earlier one at its shard. \
@@ -47,8 +51,18 @@ pub(super) struct Own {
     pub(super) deleted_elsewhere: Option<TenantId>,
     /// Whether it has never been compared with the bytes, so that its checksums are the gateway's word.
     pub(super) is_unchecked: bool,
-    /// The versions of all its receipts.
-    pub(super) versions: BTreeSet<u64>,
+    /// Its place among the last receipts that other shards gave for this file.
+    pub(super) rank: u64,
+    /// All the file's receipts, from every shard that has a tenant of this name, oldest first.
+    filed: Vec<Filed>,
+}
+
+/// Where the receipt of one version is.
+#[derive(Clone)]
+struct Filed {
+    tenant: TenantId,
+    version: u64,
+    path: PathBuf,
 }
 
 /// A receipt, or a folder of them, that is there and cannot be used. It may say more than the rest do.
@@ -76,11 +90,25 @@ impl Own {
 
     /// The receipts of all its versions that can be read, the one that counts first.
     pub(super) fn all_receipts(&self, checker: &Checker) -> impl Iterator<Item = Receipt> {
-        let others = self.versions.iter().rev().filter(|version| **version != self.version());
-        let others = others.filter_map(|version| {
-            read_checked(&path_of_version(&stem_of(&self.path), *version, "receipt"), checker).ok()
-        });
+        let others = self.filed.iter().rev().filter(|it| it.path != self.path);
+        let others = others.filter_map(|it| read_checked(&it.path, checker).ok());
         std::iter::once(self.receipt.clone()).chain(others)
+    }
+
+    /// The versions that the shard of this receipt has given the file, and where their receipts are.
+    pub(super) fn versions_beside(&self, receipt: &Receipt) -> impl Iterator<Item = (u64, &Path)> {
+        let tenant = tenant_of(receipt);
+        self.filed.iter().filter(move |it| it.tenant == tenant).map(|it| (it.version, &*it.path))
+    }
+
+    /// Whether the lab has a receipt for this one's version.
+    pub(super) fn has_had(&self, shown: &Receipt) -> bool {
+        self.versions_beside(shown).any(|(version, _)| version == shown.claim.entry.label.version)
+    }
+
+    /// Whether this receipt is for the version that counts.
+    pub(super) fn is_version_of(&self, shown: &Receipt) -> bool {
+        self.is_of(&tenant_of(shown)) && self.version() == shown.claim.entry.label.version
     }
 
     /// Whether it is this tenant's, at this shard.
@@ -109,9 +137,8 @@ impl Own {
 
     /// The `.deleting` marks of its earlier versions, each with that version.
     pub(super) fn earlier_attempts(&self) -> impl Iterator<Item = (u64, PathBuf)> {
-        let (stem, earlier) = (stem_of(&self.path), self.versions.range(..self.version()));
-        let marks =
-            earlier.map(move |version| (*version, path_of_version(&stem, *version, DELETING)));
+        let earlier = self.versions_beside(&self.receipt).filter(|it| it.0 < self.version());
+        let marks = earlier.map(|(version, path)| (version, path.with_extension(DELETING)));
         marks.filter(|(_, mark)| mark.exists())
     }
 
@@ -152,13 +179,16 @@ impl Own {
 
     /// Whether the lab has had this very version, and has since accepted another.
     pub(super) fn has_left_behind(&self, shown: &Receipt) -> bool {
-        let version = shown.claim.entry.label.version;
-        version != self.version() && self.versions.contains(&version)
+        !self.is_version_of(shown) && self.has_had(shown)
     }
 
     /// Whether taking this version would be a step back.
     pub(super) fn outdates(&self, shown: &Receipt) -> bool {
-        shown.claim.entry.label.version < self.version() || self.has_left_behind(shown)
+        let last = match self.is_of(&tenant_of(shown)) {
+            true => Some(self.version()),
+            false => self.versions_beside(shown).map(|(version, _)| version).max(),
+        };
+        Some(shown.claim.entry.label.version) < last || self.has_left_behind(shown)
     }
 }
 
@@ -199,57 +229,64 @@ impl Scan {
     /// Reads and checks every receipt under `folder` whose path is `wanted`.
     pub(super) fn of(folder: &Path, checker: &Checker, wanted: impl Fn(&Path) -> bool) -> Self {
         let mut scan = Self::default();
-        let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut filed = BTreeMap::<_, Vec<_>>::new();
         let deletion_marks = deletion_marks();
         for found in paths_in(folder, wanted) {
-            let read = found.and_then(|path| Ok((read_checked(&path, checker)?, path)));
-            let Ok((receipt, path)) = read.map_err(|damage| scan.damaged.push(damage)) else {
+            let read =
+                found.and_then(|path| Ok((read_checked(&path, checker)?, rank_of(&path)?, path)));
+            let Ok((receipt, rank, path)) = read.map_err(|damage| scan.damaged.push(damage)) else {
                 continue;
             };
             let (tenant, file) = (tenant_of(&receipt), Place::of(&receipt));
             let version = receipt.claim.entry.label.version;
-            versions.entry((tenant.clone(), file.clone())).or_default().insert(version);
+            let namesakes = filed.entry((tenant.name.clone(), file.clone())).or_default();
+            namesakes.push(Filed { tenant: tenant.clone(), version, path: path.clone() });
             let files = scan.tenants.entry(tenant).or_default();
             let has_mark = |mark: &str| path.with_extension(mark).is_file();
             if files.get(&file).is_none_or(|it| it.version() < version) && !has_mark(SUPERSEDED) {
-                let is_deleted = deletion_marks.iter().any(|mark| has_mark(mark));
-                let (is_unchecked, versions) = (has_mark(UNCHECKED), BTreeSet::new());
-                files.insert(
-                    file,
-                    Own {
-                        receipt,
-                        path,
-                        is_deleted,
-                        deleted_elsewhere: None,
-                        is_unchecked,
-                        versions,
-                    },
-                );
+                let own = Own {
+                    is_deleted: deletion_marks.iter().any(|mark| has_mark(mark)),
+                    deleted_elsewhere: None,
+                    is_unchecked: has_mark(UNCHECKED),
+                    rank: rank.unwrap_or(version),
+                    filed: Vec::new(),
+                    receipt,
+                    path,
+                };
+                files.insert(file, own);
             }
         }
-        for ((tenant, file), versions) in versions {
-            if let Some(own) = scan.tenants.get_mut(&tenant).and_then(|it| it.get_mut(&file)) {
-                own.versions = versions;
+        for (tenant, files) in &mut scan.tenants {
+            for (file, own) in files {
+                own.filed.clone_from(&filed[&(tenant.name.clone(), file.clone())]);
+                own.filed.sort_by_key(|it| it.version);
             }
         }
         scan
     }
 
+    /// The highest rank that each tenant has at each shard.
+    pub(super) fn top_ranks(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        self.tenants.iter().filter_map(|(tenant, files)| {
+            Some((tenant.clone(), files.values().map(|own| own.rank).max()?))
+        })
+    }
+
     /// Takes out the files of the tenants that count. If several have one name, a file that stands
     /// comes before a deleted one, so that one tenant's deletion never excuses another's loss.
     pub(super) fn take(&mut self, counts: impl Fn(&TenantId) -> bool) -> BTreeMap<Place, Own> {
-        let rank = |own: &Own| (!own.is_deleted, own.version());
+        let rank = |own: &Own| (!own.is_deleted, own.rank);
         let name = |file: &Place, own: &Own| (tenant_of(&own.receipt).name, file.clone());
         let taken =
             Vec::from_iter(self.tenants.extract_if(.., |it, _| counts(it)).flat_map(|it| it.1));
         let deleted = taken.iter().filter(|(_, own)| own.is_deleted);
         let deleted =
-            deleted.map(|(file, own)| (name(file, own), (own.version(), tenant_of(&own.receipt))));
+            deleted.map(|(file, own)| (name(file, own), (own.rank, tenant_of(&own.receipt))));
         let (last_deleted, mut all) = (deleted.into_grouping_map().max(), BTreeMap::new());
         for (file, mut own) in taken {
             own.deleted_elsewhere = last_deleted
                 .get(&name(&file, &own))
-                .filter(|(version, _)| !own.is_deleted && *version > own.version())
+                .filter(|(rank, _)| !own.is_deleted && *rank > own.rank)
                 .map(|(_, tenant)| tenant.clone());
             if all.get(&file).is_none_or(|other| rank(other) < rank(&own)) {
                 all.insert(file, own);
@@ -275,9 +312,21 @@ pub(super) fn stem_of(path: &Path) -> PathBuf {
     path.with_extension("").with_extension("")
 }
 
-/// Where one version's receipt is, or a mark beside it.
-pub(super) fn path_of_version(stem: &Path, version: u64, ending: &str) -> PathBuf {
-    stem.with_added_extension(format!("{}.{ending}", VersionId(version)))
+/// The part of a receipt's name that tells its shard, if that is not the folder's own.
+pub(super) fn shard_in(path: &Path) -> Option<&str> {
+    Some(Path::new(path.file_stem()?).extension()?.to_str()?.split_once('-')?.1)
+}
+
+/// The number in the `.rank` mark beside a receipt.
+fn rank_of(receipt: &Path) -> Result<Option<u64>, Damage> {
+    let mark = receipt.with_extension(RANK);
+    let read = || {
+        fs::read_to_string(&mark).ok().and_then(|text| text.trim().parse().ok()).ok_or_else(|| {
+            let message = format!("{} is damaged: restore it from a backup", mark.display());
+            Damage { path: receipt.into(), message }
+        })
+    };
+    mark.is_file().then(read).transpose()
 }
 
 fn is_receipt(path: &Path) -> bool {

@@ -26,7 +26,6 @@ use super::progress::{Share, fail_if_any};
 use super::quote::Plan;
 use super::receipt::check_file;
 use super::retry::{despite_outages, first_answer, however_long_refused, note_progress};
-use super::tenants::tenant_of;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{Turns, within_open_files};
 use super::upkeep::Upkeep;
@@ -271,11 +270,6 @@ impl Putting {
             !own.has_left_behind(shown),
             "the gateway gave the receipt of a version that you have since replaced, so do not \
              count it as saved"
-        );
-        ensure!(
-            tenant_of(shown) == tenant_of(&own.receipt),
-            "you have a later receipt for this name from another tenant or gateway, so do not \
-             count it as saved: give each its own --receipts"
         );
         let warning = format!(
             "warning: the gateway numbered {} below your last receipt for it, so it may have lost \

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::Place;
 use super::drawer::filed_as;
-use super::kept::{DELETED_ELSEWHERE, Own, Scan, stem_of};
+use super::kept::{DELETED_ELSEWHERE, Own, Scan, shard_in, stem_of};
 use super::tenants::{ambiguous, describe, pinned};
 use crate::output::note;
 
@@ -43,13 +43,15 @@ impl Latest {
         );
 
         let mut failures = Vec::from_iter(scan.damaged.iter().map(|it| it.error()));
-        // Versions have a fixed width, so a file's later receipts sort after its earlier ones.
         let damaged = scan.damaged.iter().map(|it| (stem_of(&it.path), &it.path));
-        let last_damaged = damaged.into_grouping_map().max();
+        let damaged = damaged.into_group_map();
         let skipped_parts = parts_above(folder, &all);
         let mut files = Vec::new();
         for (file, own) in all.into_iter().filter(|(_, own)| !own.is_deleted) {
-            if last_damaged.get(&stem_of(&own.path)).is_some_and(|last| **last > own.path) {
+            // Versions have a fixed width, so one shard's later receipts sort after its earlier ones.
+            let may_be_later =
+                |it: &&PathBuf| **it > own.path || shard_in(it) != shard_in(&own.path);
+            if damaged.get(&stem_of(&own.path)).is_some_and(|all| all.iter().any(may_be_later)) {
                 failures.push(anyhow!(
                     "{file} is left out, since its last receipt is damaged. An earlier version has \
                      the receipt {}",

@@ -267,7 +267,7 @@ impl Auditor {
         }
         let footprint = Footprint::of(&receipt);
         let is_elsewhere = |own: &&Own| {
-            own.version() == entry.label.version
+            own.is_version_of(&receipt)
                 && Footprint::of(&own.receipt).sectors().ne(footprint.sectors())
         };
         let moved = kept.as_ref().filter(|_| contents.is_ok()).filter(is_elsewhere);
