@@ -29,4 +29,6 @@
 No report can know of a loss that nobody has looked for. Drawing every replica in every slot would multiply the proofs by the slots in a window, and would still leave a slot.
 `audit` could read each file itself, which is what `get` does. That shows one copy at one moment, and costs as much as fetching the archive. We built neither.
 
+So both commands say when the replicas were proved, and that a later loss shows only at the next challenge. The time is the start of the oldest sweep that the answer rests on, and not the last answer of a node, which says nothing about a replica that was not drawn.
+
 `no_replica_counts_as_proven_a_slot_after_all_were_lost` shows the delay, and is expected to fail.

@@ -123,3 +123,24 @@ async fn an_audit_says_when_each_file_ends_and_whether_it_will_be_renewed() {
         assert!(html.contains(words) && html.contains(&paid), "{html}");
     }
 }
+
+/// A loss shows only at a replica's next challenge, which can be almost two windows after its last.
+#[tokio::test]
+async fn audit_and_status_date_their_good_news_by_the_oldest_challenge_that_it_rests_on() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    let swept_since_s = async || {
+        let nodes = rig.status().await.nodes;
+        nodes.iter().map(|node| node.evidence.swept_since.0 as i64 / 1000).min().unwrap()
+    };
+    let before = swept_since_s().await;
+    let said = [rig.cli(AUDIT).await.ok(), rig.cli(["status"]).await.ok()];
+    let (after, page) =
+        (swept_since_s().await, fs::read_to_string(rig.path("audit.html")).unwrap());
+    for words in said.into_iter().chain([page]) {
+        let (_, time) = words.split_once("proved at ").unwrap_or_else(|| panic!("{words}"));
+        let time: jiff::Timestamp = format!("{}Z", &time[..19]).parse().unwrap();
+        assert!((before..=after).contains(&time.as_second()), "{words}");
+    }
+    assert!(report(&rig)["proved_since"].is_string());
+}

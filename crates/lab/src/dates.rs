@@ -32,6 +32,6 @@ pub(super) async fn ask_for_end(trust: &Trust, receipt: &Receipt) -> Option<Wind
     tokio::time::timeout(TIMEOUT, ends.collect::<Vec<_>>()).await.ok()?.into_iter().min()?
 }
 
-pub(super) fn timestamp(time: UnixTime) -> Option<Timestamp> {
+pub fn timestamp(time: UnixTime) -> Option<Timestamp> {
     Timestamp::from_millisecond(time.0.try_into().ok()?).ok()
 }

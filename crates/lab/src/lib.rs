@@ -50,6 +50,7 @@ mod waits;
 pub use access_keys::AccessKeys;
 pub use audit::Audit;
 pub use collect::Collect;
+pub use dates::timestamp;
 pub use get::Get;
 pub use log::ShowLog;
 pub use ls::List;

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
 pub use daemon::words::{count, size};
+use jiff::Timestamp;
 use serde::Serialize;
 
 /// How the user wants results.
@@ -46,6 +47,12 @@ impl Output {
 /// Tells the user what is going on.
 pub fn note(words: impl Display) {
     _ = writeln!(io::stderr(), "{words}");
+}
+
+/// Good news about replicas is as old as their last challenges, so it always comes with this.
+pub fn proved_at(time: Timestamp) -> String {
+    let time = time.strftime("%F %T UTC");
+    format!("proved at {time} or later; a loss since then shows only at the next challenge")
 }
 
 /// An error with its causes, leaving out those that it already quotes.

@@ -152,8 +152,10 @@ impl Auditor {
             file.last_proven_date = file.last_proven_window.and_then(date);
         }
         let hidden_locks = super::locks::add_to(&mut files, &self.s3, place).await;
+        let passed = files.iter().filter(|file| file.problem.is_none());
         Report {
             window,
+            proved_since: passed.filter_map(|file| file.proved_since).min(),
             renewal_is_on: terms.renewal_is_on,
             credit_lasts_until: terms.credit_lasts_until,
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
@@ -399,6 +401,7 @@ fn with_health(
         operators: keepers().map(Operator::of).collect(),
         regions: keepers().map(|keeper| keeper.region.clone()).collect(),
         last_proven_window: keepers().map(|keeper| keeper.last_proven).min().flatten(),
+        proved_since: keepers().map(|it| it.evidence.swept_since).min().and_then(timestamp),
         last_answered: answered_at.filter(|time| time.0 > 0).and_then(timestamp),
         repairs: first_replicas.iter().filter(is_replaced).count(),
         end_window: sectors.values().map(|custody| custody.ends).min(),

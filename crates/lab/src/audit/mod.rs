@@ -17,7 +17,7 @@ use self::report::Report;
 use super::Place;
 use super::drawer::DrawerOption;
 use crate::options::{Endpoint, NetworkFile, write_json, write_text};
-use crate::output::{Output, count, note, one_line};
+use crate::output::{Output, count, note, one_line, proved_at};
 
 #[derive(Args)]
 pub struct Audit {
@@ -96,7 +96,11 @@ impl Audit {
 
         let (files, unsound) = (count(report.files.len() as u64, "file"), report.unsound_files);
         let (html, json) = (html.display(), json.display());
-        out.show(&report, format_args!("audited {files}, and wrote {html} and {json}"))?;
+        let proved = report
+            .proved_since
+            .map(|time| format!("\nthe files that passed were {}", proved_at(time)));
+        let proved = proved.unwrap_or_default();
+        out.show(&report, format_args!("audited {files}, and wrote {html} and {json}{proved}"))?;
         for file in &report.files {
             file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
         }

@@ -6,7 +6,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::report::{Finding, Report};
 use crate::keyless::LIMITS;
-use crate::output::{count, size};
+use crate::output::{count, proved_at, size};
 
 const STYLE: &str = "
 body { margin: 2em; font: 14px/1.45 system-ui, sans-serif; }
@@ -34,6 +34,7 @@ pub(super) fn of(report: &Report) -> String {
                 0 => h2.good { "All passed: " (files) ", " (bytes) },
                 unsound => h2.bad { (unsound) " of " (files) " did not pass" },
             }
+            @if let Some(time) = report.proved_since { p { "The files that passed were " (proved_at(time)) "." } }
             @for warning in &report.warnings { p.bad { "Warning: " (warning) "." } }
             @if report.renewal_is_on == Some(false) {
                 p.bad { "Renewal is off for this bucket. Its files end on the dates below, with no warning and no grace period." }

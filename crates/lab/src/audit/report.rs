@@ -25,6 +25,8 @@ pub(super) struct Report {
     pub(super) renewal_is_on: Option<bool>,
     /// Until when the tenant's credit pays for renewals, if the gateway said.
     pub(super) credit_lasts_until: Option<Timestamp>,
+    /// The earliest `proved_since` of the files that passed. The report shows nothing of later losses.
+    pub(super) proved_since: Option<Timestamp>,
     pub(super) unsound_files: usize,
     /// Files that some node still keeps masked. That fails no audit, since an overdue seal is a fault.
     pub(super) unsealed_files: usize,
@@ -49,6 +51,7 @@ impl Report {
             warnings,
             renewal_is_on: None,
             credit_lasts_until: None,
+            proved_since: None,
             unsound_files: 0,
             unsealed_files: 0,
             files: Vec::new(),
@@ -94,6 +97,8 @@ pub(super) struct Finding {
     pub(super) last_proven_window: Option<Window>,
     /// A moment in that window. An outage since then makes this later than the truth.
     pub(super) last_proven_date: Option<Timestamp>,
+    /// Each of its replicas had its latest challenge at this time or since.
+    pub(super) proved_since: Option<Timestamp>,
     /// Each of its nodes answered a challenge at this time or since.
     pub(super) last_answered: Option<Timestamp>,
     /// How many of the replicas in its receipt have since been replaced.

@@ -12,6 +12,7 @@ use daemon::words::span;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use lab::timestamp;
 use protocol::calls::report::{NodeStatus, Repairs, Status};
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::verifier::LacksShare;
@@ -22,7 +23,7 @@ use serde_json::json;
 
 use super::releases::Releases;
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure};
-use crate::output::{Output, count, size};
+use crate::output::{Output, count, proved_at, size};
 
 const NODES_TO_CALL: usize = 16;
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -189,6 +190,10 @@ impl fmt::Display for Report {
             f,
             "repairs: {queued} queued, {running} running, {done} done, {unchecked} unchecked"
         )?;
+        let holders = self.status.nodes.iter().filter(|node| node.replicas > 0);
+        if let Some(time) = holders.map(|it| it.evidence.swept_since).min().and_then(timestamp) {
+            writeln!(f, "the replicas that pass were {}", proved_at(time))?;
+        }
         for warning in &self.warnings {
             writeln!(f, "warning: {warning}")?;
         }
