@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Stdio;
 
 use rig::{BUCKET, Ran, binary, random_bytes};
@@ -104,4 +104,15 @@ async fn standard_input_comes_back_as_a_private_file() {
     Ran::of(&mut put).await.ok();
     rig.cli(["get", "s3://lab/file", "out"]).await.ok();
     assert_eq!(rig.path("out").metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[tokio::test]
+async fn a_sparse_file_comes_back_with_its_holes() {
+    let rig = rig::stand_in().await;
+    let image = fs::File::create(rig.path("image")).unwrap();
+    image.write_all_at(b"middle", 2 << 20).and_then(|()| image.set_len(4 << 20)).unwrap();
+    rig.cli(["put", "image", "s3://lab/"]).await.ok();
+    rig.cli(["get", "s3://lab/image", "copy"]).await.ok();
+    assert!(fs::read(rig.path("copy")).unwrap() == fs::read(rig.path("image")).unwrap());
+    assert!(rig.path("copy").metadata().unwrap().blocks() * 512 < 1 << 20, "the holes were filled");
 }

@@ -2,18 +2,20 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::s3::Stamp;
 use futures::{Stream, TryStreamExt};
+use itertools::Itertools;
 use protocol::Receipt;
 use rustix::fs::{AtFlags, OFlags, openat, renameat, unlinkat};
-use tokio::io::AsyncWriteExt;
 
 use super::attributes::Attributes;
 use super::goal::Goal;
@@ -24,13 +26,15 @@ use crate::output::note;
 
 const PREFIX: &str = ".lanternvault-";
 const SUFFIX: &str = ".part";
+/// The smallest hole that common file systems make.
+const BLOCK_BYTES: usize = 4096;
 
 pub(super) struct Draft<'a> {
     goal: &'a Path,
     path: PathBuf,
     /// Every change goes through this, since someone may put a link into the path meanwhile.
     folder: OwnedFd,
-    file: tokio::fs::File,
+    file: Arc<File>,
     attributes: Attributes,
     pub(super) size_bytes: u64,
     /// The size that the receipt certifies.
@@ -101,9 +105,9 @@ impl<'a> Draft<'a> {
                 self.discard()?;
                 bail!("more arrived than its receipt is for, so it was not kept; try again");
             }
-            self.file.write_all(&chunk).await.with_context(|| cannot_write(self.goal))?;
-            self.file.flush().await.with_context(|| cannot_write(self.goal))?;
-            self.size_bytes += chunk.len() as u64;
+            let (file, start) = (self.file.clone(), self.size_bytes);
+            let appended = daemon::blocking(move || append_with_holes(&file, start, &chunk)).await;
+            self.size_bytes = appended.with_context(|| cannot_write(self.goal))?;
             share.reach(self.size_bytes);
         }
         Ok(())
@@ -117,8 +121,9 @@ impl<'a> Draft<'a> {
         goal: &Goal<'_>,
         replaced: Option<Stamp>,
     ) -> Result<Receipt> {
+        let file = self.file.clone();
         let (synced, checked) = tokio::join!(
-            self.file.sync_all(),
+            daemon::blocking(move || file.sync_all()),
             check_file_with_key(receipt, goal.checker, &self.path, goal.key)
         );
         synced.with_context(|| cannot_write(self.goal))?;
@@ -131,14 +136,14 @@ impl<'a> Draft<'a> {
             self.discard()?;
             return Err(error);
         }
-        let file = self.file.try_clone().await?.into_std().await;
+        let file = &*self.file;
         // The check and the renaming both go by name.
         let [written, named] = [file.metadata()?, self.path.symlink_metadata()?];
         ensure!(
             (written.dev(), written.ino()) == (named.dev(), named.ino()),
             "its draft was replaced meanwhile, so it was not kept; try again"
         );
-        let timed = self.attributes.restore_time(&file);
+        let timed = self.attributes.restore_time(file);
         ensure!(
             Stamp::of(self.goal).ok().is_none_or(|now| Some(now) == replaced),
             "{} was written to meanwhile, so it was left as it is",
@@ -147,7 +152,7 @@ impl<'a> Draft<'a> {
         renameat(&self.folder, name_of(&self.path), &self.folder, name_of(self.goal))
             .with_context(|| cannot_write(self.goal))?;
         // The mode comes last, since a read-only draft could not be taken up again.
-        if let Err(error) = timed.and(self.attributes.restore_mode(&file)) {
+        if let Err(error) = timed.and(self.attributes.restore_mode(file)) {
             let goal = self.goal.display();
             note(format_args!("warning: cannot set the time or mode of {goal}: {error}"));
         }
@@ -163,10 +168,51 @@ impl Drop for Draft<'_> {
     }
 }
 
+/// Appends to a file of `size_bytes`, and returns its new size. A block of zeros becomes a hole, so
+/// that a sparse file takes no more room than it did. The size never runs ahead of what has arrived,
+/// since a second attempt goes on from it.
+fn append_with_holes(mut file: &File, mut size_bytes: u64, bytes: &[u8]) -> io::Result<u64> {
+    let to_boundary = BLOCK_BYTES - (size_bytes % BLOCK_BYTES as u64) as usize;
+    let (head, rest) = bytes.split_at(to_boundary.min(bytes.len()));
+    let blocks = [head].into_iter().chain(rest.chunks(BLOCK_BYTES));
+    let mut done_bytes = 0;
+    for (is_hole, run) in &blocks.chunk_by(|block| *block == &[0; BLOCK_BYTES][..block.len()]) {
+        let run_bytes: usize = run.map(<[u8]>::len).sum();
+        size_bytes += run_bytes as u64;
+        match is_hole {
+            true => file.set_len(size_bytes)?,
+            false => file.write_all(&bytes[done_bytes..][..run_bytes])?,
+        }
+        done_bytes += run_bytes;
+    }
+    Ok(size_bytes)
+}
+
 fn name_of(path: &Path) -> &OsStr {
     path.file_name().unwrap_or_default()
 }
 
 fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn zeros_become_holes_and_the_bytes_are_right_however_they_arrive() {
+        let mut bytes = vec![0; 8 << 20];
+        [0, 4095, 4096, 3 << 20, (3 << 20) + 9000].into_iter().for_each(|at| bytes[at] = 1);
+        for chunk_bytes in [1000, BLOCK_BYTES, 70_001, bytes.len()] {
+            let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+            let (file, mut size_bytes) = (File::options().append(true).open(&path).unwrap(), 0);
+            for chunk in bytes.chunks(chunk_bytes) {
+                size_bytes = append_with_holes(&file, size_bytes, chunk).unwrap();
+                assert_eq!(file.metadata().unwrap().len(), size_bytes);
+            }
+            assert!(std::fs::read(&path).unwrap() == bytes);
+            assert!(file.metadata().unwrap().blocks() * 512 < 1 << 20, "the holes were filled");
+        }
+    }
 }
