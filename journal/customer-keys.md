@@ -32,3 +32,16 @@ These are from [the same run as the locks'](object-lock.md#measurements), which 
 | files 10,001 to 20,000 | 2.33 ms | 2.20 ms |
 
 The tests use boto3 and version 1 of the AWS CLI. We also saved and fetched files once with version 2, mc and rclone, which sends a key only over HTTPS.
+
+## `put` with a key
+
+`put` once ignored `LANTERNVAULT_SSE_C_KEY_FILE`, which the other commands read, and saved a copy that needed no key and could never be erased. An independent tester, a model, found that.
+
+| option | cost |
+|---|---|
+| Refuse while a key is named | A lab must upload with another tool and then collect receipts, which reads every file twice |
+| Encrypt on the lab's machine | The gateway would never see the key, but it would have to trust a client's salts and checks, and take a new kind of upload |
+| **Send the key, as any S3 client does** | The running gateway sees the key. `put` refuses plain HTTP to another machine |
+
+The one difficulty was resuming. `put` knows its parts by their ETags, which under SSE-C are keyed hashes and not MD5s. It derives the same key, from the lab's key and the file's name, so it takes up only an upload under the same key, and still checks that the parts are the file at one moment.
+A receipt for a copy with no key would pass the usual check of its bytes, so `put` also requires that the receipt names the key. The tests are in `tests/network/put_with_a_key.rs`.

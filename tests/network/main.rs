@@ -56,6 +56,7 @@ mod own_receipts;
 mod pad_shortages;
 mod proxy;
 mod put_edges;
+mod put_with_a_key;
 mod quick_receipts;
 mod read_cache;
 mod rebuilds;

@@ -6,13 +6,17 @@ use std::io::{self, Read};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use client::s3::{Encryption, S3};
 use metadata::encryption::{Cipher, CustomerKey, encrypted_parts};
-use protocol::Receipt;
+use metadata::names::Bucket;
+use protocol::{Receipt, TenantId};
+
+use super::Place;
 
 #[derive(Args, Clone, Default)]
 pub(super) struct LabKey {
-    /// A file with the 32 bytes of the key that files were uploaded with, by SSE-C. It is not sent
-    /// anywhere.
+    /// A file with the 32 bytes of your own key, for SSE-C. `put` sends it to the gateway, which
+    /// encrypts with it. No other command sends it anywhere.
     // None by default, since most files need no key. Name it for those that do. See
     // journal/customer-keys.md.
     #[arg(long, value_name = "FILE", env = "LANTERNVAULT_SSE_C_KEY_FILE", value_parser = read_key)]
@@ -23,15 +27,35 @@ pub(super) struct LabKey {
 pub(super) struct Encrypting(pub(super) File, pub(super) Cipher);
 
 impl LabKey {
-    /// For a command that would otherwise save files which need no key.
-    pub(super) fn check_unset(&self) -> Result<()> {
+    pub(super) fn is_named(&self) -> bool {
+        self.sse_c_key_file.is_some()
+    }
+
+    /// Fails if others could read the key on its way to this gateway.
+    pub(super) fn check_sendable(&self, s3: &S3) -> Result<()> {
         ensure!(
-            self.sse_c_key_file.is_none(),
-            "`put` cannot encrypt with SSE-C, and would save copies that need no key, so nothing \
-             was sent: upload them with another tool, or leave out --sse-c-key-file and \
-             LANTERNVAULT_SSE_C_KEY_FILE"
+            !self.is_named() || s3.is_private(),
+            "your SSE-C key would cross the network in the clear, so nothing was sent: use the \
+             gateway's https address"
         );
         Ok(())
+    }
+
+    /// For an upload to this name. `None` if no key is named.
+    pub(super) fn encryption(
+        &self,
+        tenant: Option<&TenantId>,
+        file: &Place,
+    ) -> Result<Option<Encryption>> {
+        let Some(key) = &self.sse_c_key_file else { return Ok(None) };
+        let tenant = tenant.context("the gateway does not say whose this access key is")?;
+        let name = Bucket { tenant: tenant.name.clone(), name: file.bucket.clone() }.key(&file.key);
+        Ok(Some(Encryption { key: key.0, etag_key: key.etag_key(&name) }))
+    }
+
+    /// Whether a version opens without the key that is named.
+    pub(super) fn is_left_off(&self, receipt: &Receipt) -> bool {
+        self.is_named() && encrypted_parts(&receipt.claim.entry.label).is_empty()
     }
 
     /// For a file's bytes from this offset on. `None` if the file needs no key.

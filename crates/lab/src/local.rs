@@ -21,8 +21,9 @@ use walkdir::{DirEntry, WalkDir};
 use super::Place;
 use super::draft::is_own_draft_name;
 use super::kept::Own;
+use super::lab_key::LabKey;
 use super::progress::fail_if_any;
-use super::receipt::check_file;
+use super::receipt::check_file_with_key;
 use super::retry::despite_outages;
 use super::upkeep::Upkeep;
 use crate::output::note;
@@ -370,13 +371,14 @@ impl Local {
 
     /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name,
     /// in a version that is no step back from the lab's `own`. Neither a size nor a date is believed.
-    /// It fails if that name's file may be under a key of the lab's, which an upload would leave off.
+    /// It fails if that name's file may be under a key of the lab's other than `key`.
     pub(super) async fn kept_already(
         &self,
         s3: &S3,
         checker: &Checker,
         upkeep: Option<&Upkeep>,
         own: Option<&Own>,
+        key: &LabKey,
     ) -> Result<Option<Receipt>> {
         if !self.is_listed {
             return Ok(None);
@@ -389,11 +391,20 @@ impl Local {
                 format!("cannot tell if {} is saved with SSE-C, so it is not replaced", self.place)
             })?,
         };
-        ensure!(encrypted_parts(&shown.claim.entry.label).is_empty(), S3Error::Encrypted);
+        let needs_key = !encrypted_parts(&shown.claim.entry.label).is_empty();
+        ensure!(key.is_named() || !needs_key, S3Error::Encrypted);
+        key.cipher(&shown, 0).context("to replace it, `rm` it first")?;
+        if key.is_left_off(&shown) {
+            let place = &self.place;
+            note(format_args!(
+                "warning: {place} has a version that needs no key, and stays readable"
+            ));
+            return Ok(None);
+        }
         let has_same_size = shown.claim.entry.size_bytes() == self.size_bytes;
         let may_skip = self.may_skip && has_same_size && !is_being_written;
         let Some(upkeep) = upkeep.filter(|_| may_skip) else { return Ok(None) };
-        let saved = check_file(shown, checker, &self.path).await.ok();
+        let saved = check_file_with_key(shown, checker, &self.path, key).await.ok();
         let saved = saved.filter(|it| own.is_none_or(|own| !own.outdates(it)));
         let Some(receipt) = saved else { return Ok(None) };
         Ok(upkeep.keeps(&receipt).await?.then_some(receipt))

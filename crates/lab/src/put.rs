@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
 use futures::{StreamExt, stream};
-use protocol::{Form, Label, Receipt};
+use protocol::{Form, Label, Receipt, TenantId};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
 
@@ -24,7 +24,7 @@ use super::lab_key::LabKey;
 use super::local::{Local, Selection, Walked};
 use super::progress::{Share, fail_if_any};
 use super::quote::Plan;
-use super::receipt::check_file;
+use super::receipt::check_file_with_key;
 use super::retry::{despite_outages, first_answer, however_long_refused, note_progress};
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{Turns, within_open_files};
@@ -83,6 +83,9 @@ struct Putting {
     s3: S3,
     transfer: Transfer,
     drawer: OwnDrawer,
+    /// Whose the gateway says that the access key is.
+    tenant: Option<TenantId>,
+    key: LabKey,
     bounds: Option<PathBuf>,
     /// As they were when the command began.
     own: BTreeMap<String, Own>,
@@ -109,14 +112,15 @@ struct Sealed {
 
 impl Put {
     pub async fn run(self, out: Output) -> Result<()> {
-        self.key.check_unset()?;
         let TransferOptions { endpoint, trust, drawer } = &self.options;
         let (s3, network) = (endpoint.connect()?, trust.key()?);
+        self.key.check_sendable(&s3)?;
         let drawer =
             if self.dry_run { drawer.rehearse_own(network) } else { drawer.open_own(network) }?;
         let reached = first_answer(async || s3.account().await).await;
+        let mut tenant = None;
         if reached.is_ok() {
-            drawer.check_account(despite_outages(async || s3.account().await).await)?;
+            tenant = drawer.check_account(despite_outages(async || s3.account().await).await)?;
         }
         let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
         // If the verifiers are down too, that is the cause to name.
@@ -127,7 +131,8 @@ impl Put {
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let own = drawer.own(place).despite_damage();
         if self.dry_run {
-            let plan = Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own).await;
+            let plan =
+                Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own, &self.key).await;
             return plan.rehearse(&s3, failures, out).await;
         }
         let sizes = files.iter().map(|file| file.size_bytes);
@@ -136,6 +141,8 @@ impl Put {
         let is_scarce = may_run_out(&s3, &files).await;
         let putting = Putting {
             own,
+            tenant,
+            key: self.key.clone(),
             s3,
             drawer,
             bounds,
@@ -202,7 +209,8 @@ impl Putting {
         let stamp = Stamp::of(path)?;
         let checking = self.checks.take(*size_bytes).await;
         let own = self.own.get(&place.key);
-        let kept = file.kept_already(s3, &transfer.checker, self.upkeep.as_ref(), own).await?;
+        let kept =
+            file.kept_already(s3, &transfer.checker, self.upkeep.as_ref(), own, &self.key).await?;
         drop(checking);
         if let Some(receipt) = kept {
             share.skip(*size_bytes);
@@ -223,16 +231,19 @@ impl Putting {
                 Reached::Found(bytes) => share.skip(bytes),
             }
         };
+        let encryption = self.key.encryption(self.tenant.as_ref(), place)?;
         let first_headers = Attributes::on_disk(path)?.headers();
         let first = s3.upload(&place.bucket, &place.key, path, &first_headers)?;
-        let first = first.within(self.bounds.as_deref());
+        let first = first.within(self.bounds.as_deref()).encrypted(encryption);
         let put = async || {
             // Each attempt reads the file afresh, and its bytes must not go with an earlier time.
             // But an upload in parts goes on with those that it has sent, and with its first time.
             let now = Attributes::on_disk(path).ok().filter(|_| !S3::sends_in_parts(*size_bytes));
             let headers = now.map(Attributes::headers).filter(|it| *it != first_headers);
             let afresh = headers.as_ref().map(|it| s3.upload(&place.bucket, &place.key, path, it));
-            let afresh = afresh.transpose()?.map(|it| it.within(self.bounds.as_deref()));
+            let afresh = afresh
+                .transpose()?
+                .map(|it| it.within(self.bounds.as_deref()).encrypted(encryption));
             let mut put = pin!(afresh.as_ref().unwrap_or(&first).send(report));
             if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
                 return outcome;
@@ -243,8 +254,7 @@ impl Putting {
         despite_outages(put).await?;
         drop(paying);
         let checking = self.checks.take(*size_bytes).await;
-        let receipt =
-            check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
+        let receipt = self.check_file(place.receipt_despite_outages(s3).await?, path).await;
         let receipt = receipt.context(match Stamp::of(path) {
             Ok(now) if now != stamp => {
                 "the file changed after it was sent, so its name may now have the bytes that it \
@@ -262,6 +272,12 @@ impl Putting {
         }
         drop((room, turn));
         self.report(Done::Saved, file, stamp, receipt).await
+    }
+
+    /// Hands a receipt back if it is for the bytes at `path`, under the lab's key if one is named.
+    async fn check_file(&self, receipt: Receipt, path: &Path) -> Result<Receipt> {
+        ensure!(!self.key.is_left_off(&receipt), "it is for a copy that opens without your key");
+        check_file_with_key(receipt, &self.transfer.checker, path, &self.key).await
     }
 
     /// A gateway chooses the numbers, so the lab's own order counts for more than they do.
@@ -302,7 +318,7 @@ impl Putting {
             let is_new_copy = likeness(&receipt, &safe) != Likeness::Same;
             receipt = safe;
             if is_new_copy || Stamp::of(&file.path)? != stamp {
-                let checked = check_file(receipt, &self.transfer.checker, &file.path).await;
+                let checked = self.check_file(receipt, &file.path).await;
                 receipt = checked.context(if is_new_copy { OTHER_COPY } else { CHANGED })?;
             }
             let (footprint, fingerprint) = (Footprint::of(&receipt), fingerprint(&receipt)?);
@@ -366,7 +382,7 @@ impl Putting {
         _ = daemon::blocking(move || File::open(path)?.sync_data()).await;
         let stamp = Stamp::of(&file.path)?;
         let shown = self.check_name(file, sealed).await?;
-        check_file(shown, &self.transfer.checker, &file.path).await.context(CHANGED)?;
+        self.check_file(shown, &file.path).await.context(CHANGED)?;
         Ok(stamp)
     }
 

@@ -38,14 +38,14 @@ pub struct AskQuote {
 
 impl AskQuote {
     pub async fn run(self, out: Output) -> Result<()> {
-        self.key.check_unset()?;
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
         first_answer(async || s3.account().await).await?;
         check_gateway_serves(&despite_outages(async || s3.account().await).await?, genesis.key)?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
-        let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new()).await;
+        let plan =
+            Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new(), &self.key).await;
         let sizes = plan.sizes_to_send();
         let quote @ Quote { price, balance, .. } = s3.quote(&sizes).await?;
 
@@ -81,11 +81,12 @@ impl<'a> Plan<'a> {
         checker: &Checker,
         upkeep: Option<&Upkeep>,
         own: &BTreeMap<String, Own>,
+        key: &LabKey,
     ) -> Self {
         let turns = Turns::new(CHECKS_AT_ONCE);
         let checks = stream::iter(files).map(async |file| {
             let _turn = turns.take(file.size_bytes).await;
-            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key)).await;
+            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key), key).await;
             let is_saved = kept.and_then(|kept| match kept {
                 Some(_) => Ok(true),
                 None => file.check_sendable(s3).map(|()| false),

@@ -307,15 +307,6 @@ pub(super) async fn fetch_checked(s3: &S3, file: &Place, checker: &Checker) -> R
 }
 
 /// Hands the receipt back if it holds, and is for the bytes at `path`.
-pub(super) async fn check_file(
-    receipt: Receipt,
-    checker: &Checker,
-    path: &Path,
-) -> Result<Receipt> {
-    check_file_with_key(receipt, checker, path, &LabKey::default()).await
-}
-
-/// The same for a file that may have been saved with SSE-C.
 pub(super) async fn check_file_with_key(
     receipt: Receipt,
     checker: &Checker,

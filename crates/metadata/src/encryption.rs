@@ -72,6 +72,11 @@ impl CustomerKey {
         }
     }
 
+    /// The key of the hash that gives ETags to the bytes that are saved under this name.
+    pub fn etag_key(&self, Name { bucket, key }: &Name) -> [u8; 32] {
+        self.derive("etag ", format!("{}/{}/{key}", bucket.tenant, bucket.name).as_bytes())
+    }
+
     fn check_for(&self, salt: [u8; 16]) -> [u8; 16] {
         first_half(self.derive("check ", &salt))
     }
@@ -130,11 +135,10 @@ impl Cipher {
 }
 
 impl Encryptor {
-    pub fn new(key: &CustomerKey, Name { bucket, key: name }: &Name) -> Box<Self> {
+    pub fn new(key: &CustomerKey, name: &Name) -> Box<Self> {
         let part = key.new_part();
         let cipher = Cipher::new(key, &[EncryptedPart { size_bytes: u64::MAX, ..part }], 0);
-        let name = format!("{}/{}/{name}", bucket.tenant, bucket.name);
-        let hasher = blake3::Hasher::new_keyed(&key.derive("etag ", name.as_bytes()));
+        let hasher = blake3::Hasher::new_keyed(&key.etag_key(name));
         Box::new(Self { part, cipher, hasher })
     }
 

@@ -20,7 +20,7 @@ use tokio_util::io::ReaderStream;
 
 use super::folder::open_within;
 use super::http::{PATIENCE, send};
-use super::{S3, S3Error};
+use super::{Encryption, S3, S3Error};
 
 pub(super) const READ_BYTES: usize = 256 << 10;
 /// A body in memory is given the time that it would take at this rate, on top of [`PATIENCE`].
@@ -97,20 +97,39 @@ impl S3 {
     }
 }
 
-pub(super) async fn md5_of(
+pub(super) async fn md5_of(source: Source<'_>, range: Range<u64>) -> Result<[u8; 16], S3Error> {
+    Ok(hash(source, range, Md5::new(), |md5, bytes| md5.update(bytes)).await?.finalize().into())
+}
+
+/// The ETag that a gateway gives these bytes as a part.
+pub(super) async fn etag_of(
+    source: Source<'_>,
+    range: Range<u64>,
+    encryption: Option<&Encryption>,
+) -> Result<String, S3Error> {
+    let Some(Encryption { etag_key, .. }) = encryption else {
+        return md5_of(source, range).await.map(hex::encode);
+    };
+    let hasher = Box::new(blake3::Hasher::new_keyed(etag_key));
+    let hasher = hash(source, range, hasher, |hasher, bytes| _ = hasher.update(bytes)).await?;
+    Ok(hex::encode(&hasher.finalize().as_bytes()[..16]))
+}
+
+async fn hash<H: Send + 'static>(
     (root, path): Source<'_>,
     range: Range<u64>,
-) -> Result<[u8; 16], S3Error> {
+    mut hasher: H,
+    update: fn(&mut H, &[u8]),
+) -> Result<H, S3Error> {
     let (root, path) = (root.map(Path::to_owned), path.to_owned());
     let hash = move || {
         let mut file = open_within(root.as_deref(), &path)?;
         file.seek(SeekFrom::Start(range.start))?;
-        let mut rest = file.take(range.end - range.start);
-        let (mut md5, mut buffer) = (Md5::new(), vec![0; 64 << 10]);
+        let (mut rest, mut buffer) = (file.take(range.end - range.start), vec![0; 64 << 10]);
         while let length @ 1.. = rest.read(&mut buffer)? {
-            md5.update(&buffer[..length]);
+            update(&mut hasher, &buffer[..length]);
         }
-        Ok(md5.finalize().into())
+        Ok(hasher)
     };
     daemon::blocking(hash).await.map_err(unreadable)
 }

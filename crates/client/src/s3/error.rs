@@ -52,7 +52,7 @@ pub enum S3Error {
     /// The name has a file under a key of the lab's, which the upload would leave off.
     #[error(
         "its name is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \
-         erased: upload it with the tool that saved it, or `rm` it first"
+         erased: name its key with --sse-c-key-file, or `rm` it first"
     )]
     Encrypted,
     /// The file to be saved cannot be read.

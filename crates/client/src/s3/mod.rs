@@ -2,6 +2,7 @@
 
 mod bodies;
 mod dots;
+mod encryption;
 mod error;
 mod folder;
 mod http;
@@ -29,6 +30,7 @@ pub use rusty_s3::{Credentials, Method};
 use tokio::sync::Semaphore;
 
 pub use self::bodies::Stamp;
+pub use self::encryption::Encryption;
 pub use self::error::S3Error;
 pub use self::folder::make_beneath;
 use self::http::{PATIENCE, body, collect, document, send, text};

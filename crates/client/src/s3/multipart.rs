@@ -8,13 +8,12 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::SPARE_ENCRYPTED_HEADER;
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
 use rusty_s3::{Method, S3Action};
 use serde::Deserialize;
 
-use super::bodies::{Stamp, md5_of};
+use super::bodies::{Stamp, etag_of};
 use super::http::{document, outcome, parse_xml};
 use super::{Reached, S3Error, SIGNATURE_LIFE, Upload};
 
@@ -132,8 +131,7 @@ impl Upload<'_> {
         self.check_whole(*size_bytes, &etags).await?;
         let etags = etags.values().map(String::as_str);
         let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
-        let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
-        let request = request.header(SPARE_ENCRYPTED_HEADER, "true");
+        let request = self.sparing(s3.http.post(complete.sign(SIGNATURE_LIFE)));
         let parts = complete.body().map_err(|_| S3Error::Malformed)?;
         outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
     }
@@ -164,9 +162,8 @@ impl Upload<'_> {
         let Self { s3, bucket, key, path, .. } = self;
         let _turn = s3.part_turns.acquire().await.expect("it is never closed");
         let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
-        let sent = s3
-            .send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), (self.root, path), range, None)
-            .await?;
+        let request = s3.request(reqwest::Method::PUT, part, &self.with_key(&[]));
+        let sent = s3.send_range(request, (self.root, path), range, None).await?;
         let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
@@ -186,8 +183,8 @@ impl Upload<'_> {
     async fn begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
         self.check_affordable(size_bytes).await?;
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
-        let xml =
-            document(self.s3.request(reqwest::Method::POST, create, self.headers).body("")).await?;
+        let request = self.s3.request(reqwest::Method::POST, create, &self.with_key(self.headers));
+        let xml = document(request.body("")).await?;
         let created = CreateMultipartUpload::parse_response(&xml);
         let id = created.map_err(|_| S3Error::Malformed)?.upload_id().into();
         let (found, confirmed) = Default::default();
@@ -228,9 +225,10 @@ impl Upload<'_> {
         }
     }
 
-    /// A part's ETag is its MD5. It is the gateway's word, so the receipt is checked as well.
+    /// A part's ETag is a hash of it. It is the gateway's word, so the receipt is checked as well.
     async fn matches(&self, range: Range<u64>, etag: &str) -> Result<bool, S3Error> {
-        Ok(hex::encode(md5_of((self.root, self.path), range).await?) == etag.trim_matches('"'))
+        let ours = etag_of((self.root, self.path), range, self.encryption.as_ref()).await?;
+        Ok(ours == etag.trim_matches('"'))
     }
 }
 

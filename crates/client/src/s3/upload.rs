@@ -15,7 +15,7 @@ use rusty_s3::{Bucket, S3Action};
 use super::bodies::{READ_BYTES, Stamp, md5_of, read_whole};
 use super::http::outcome;
 use super::multipart::{MIN_PART_BYTES, Multipart};
-use super::{Listed, S3, S3Error, SIGNATURE_LIFE, escaped};
+use super::{Encryption, Listed, S3, S3Error, SIGNATURE_LIFE, escaped};
 
 const CONTENT_MD5: &str = "content-md5";
 const NO_UPLOAD: &str = "dry-run";
@@ -30,6 +30,7 @@ pub struct Upload<'a> {
     pub(super) root: Option<&'a Path>,
     /// An upload that is taken up keeps those that it was begun with.
     pub(super) headers: &'a [(&'a str, String)],
+    pub(super) encryption: Option<Encryption>,
     pub(super) begun: Mutex<Option<Arc<Multipart>>>,
     /// How often the gateway has said that a part is lost.
     pub(super) losses: AtomicU64,
@@ -50,8 +51,30 @@ impl<'a> Upload<'a> {
         Self { root, ..self }
     }
 
+    /// With a key, the file is saved so that only that key opens it.
+    pub fn encrypted(self, encryption: Option<Encryption>) -> Self {
+        Self { encryption, ..self }
+    }
+
+    /// The given headers, and those with the key.
+    pub(super) fn with_key<'h>(&self, headers: &[(&'h str, String)]) -> Vec<(&'h str, String)> {
+        headers
+            .iter()
+            .cloned()
+            .chain(self.encryption.iter().flat_map(Encryption::headers))
+            .collect()
+    }
+
+    /// For the request that makes the file. One that needs no key must not replace one that does.
+    pub(super) fn sparing(&self, request: RequestBuilder) -> RequestBuilder {
+        match self.encryption {
+            Some(_) => request,
+            None => request.header(SPARE_ENCRYPTED_HEADER, "true"),
+        }
+    }
+
     /// Makes one attempt. After a failure, the next sends no part that the gateway has acknowledged.
-    /// It never replaces a file that has SSE-C.
+    /// Without a key, it never replaces a file that has SSE-C.
     pub async fn send(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
         match self.attempt(report).await {
             Err(error) if error.has_code("PreconditionFailed") => Err(S3Error::Encrypted),
@@ -82,8 +105,8 @@ impl<'a> Upload<'a> {
         let md5 = md5_of((self.root, path), 0..size_bytes).await?;
         stamp.check_unchanged(path)?;
         let put = bucket.put_object(Some(&s3.credentials), key);
-        let request = s3.request(Method::PUT, put, headers).header(CONTENT_MD5, BASE64.encode(md5));
-        let request = request.header(SPARE_ENCRYPTED_HEADER, "true");
+        let request = s3.request(Method::PUT, put, &self.with_key(headers));
+        let request = self.sparing(request.header(CONTENT_MD5, BASE64.encode(md5)));
         let sent = if size_bytes <= READ_BYTES as u64 {
             // Thousands of these may wait for a connection, and should not hold files open meanwhile.
             let bytes = read_whole((self.root, path)).await?;
@@ -138,8 +161,8 @@ impl S3 {
         headers: &'a [(&'a str, String)],
     ) -> Result<Upload<'a>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
-        let (begun, losses) = Default::default();
-        Ok(Upload { s3: self, bucket, key, path, root: None, headers, begun, losses })
+        let (encryption, begun, losses) = Default::default();
+        Ok(Upload { s3: self, bucket, key, path, root: None, headers, encryption, begun, losses })
     }
 
     /// Has the gateway save a file's newest version again, for a whole term from now, if that still
