@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gateway::Tenants;
 use protocol::Credits;
-use rig::{BUCKET, Process, Ran, Rig, Setup};
+use rig::{BUCKET, Process, Ran, Rig, stand_in};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
@@ -37,7 +37,7 @@ async fn urls(rig: &Rig, args: &[&str]) -> Vec<String> {
 
 #[tokio::test]
 async fn times_and_modes_come_back_without_setuid_and_what_is_not_kept_is_named() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     fs::create_dir_all(rig.path("in/hollow")).unwrap();
     let time = UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
     let files = [("tool", 0o6755, 1), ("private", 0o400, 300_000), ("shared", 0o666, 0)];
@@ -70,7 +70,7 @@ async fn times_and_modes_come_back_without_setuid_and_what_is_not_kept_is_named(
 
 #[tokio::test]
 async fn a_file_that_is_edited_before_its_turn_is_saved_with_its_new_time_and_mode() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     // Their warnings fill the pipe, which holds `put` up after it has come across the file.
     (0..4000).for_each(|it| fs::create_dir_all(rig.path(format!("in/hollow-{it}"))).unwrap());
     fs::write(rig.path("in/file"), "old").unwrap();
@@ -96,7 +96,7 @@ async fn a_file_that_is_edited_before_its_turn_is_saved_with_its_new_time_and_mo
 
 #[tokio::test]
 async fn put_gives_up_on_a_network_that_takes_nothing_although_its_file_keeps_changing() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("log"), "line").unwrap();
     let judge = |line: &str| {
         if !line.starts_with("PUT /survey/log") {
@@ -111,7 +111,7 @@ async fn put_gives_up_on_a_network_that_takes_nothing_although_its_file_keeps_ch
 
 #[tokio::test]
 async fn get_writes_through_no_link_in_its_destination() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     rig.cli(["put", "in", "s3://survey/run"]).await.ok();
     for folder in ["out", "elsewhere"] {
@@ -132,7 +132,7 @@ async fn get_writes_through_no_link_in_its_destination() {
 
 #[tokio::test]
 async fn rm_hides_a_file_or_with_r_a_folder_and_nothing_beside_it() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     rig.cli(["put", "in", "s3://survey/run"]).await.ok();
     rig.cli(["put", "in/empty", "s3://survey/run-2"]).await.ok();
@@ -154,7 +154,7 @@ async fn rm_hides_a_file_or_with_r_a_folder_and_nothing_beside_it() {
 
 #[tokio::test]
 async fn put_skips_links_that_lead_to_themselves_or_through_a_file() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("in")).unwrap();
     fs::write(rig.path("in/file"), "bytes").unwrap();
     for (link, target) in [("own", "own"), ("one", "two"), ("two", "one"), ("under", "file/a")] {
@@ -167,7 +167,7 @@ async fn put_skips_links_that_lead_to_themselves_or_through_a_file() {
 
 #[tokio::test]
 async fn rm_of_a_folder_leaves_the_file_of_the_same_name_however_often_it_is_run() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for key in ["run", "run/a"] {
         rig.save(key, &"bytes".into()).await;
     }
@@ -179,7 +179,7 @@ async fn rm_of_a_folder_leaves_the_file_of_the_same_name_however_often_it_is_run
 
 #[tokio::test]
 async fn no_name_is_taken_for_the_one_that_a_url_would_make_of_it() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     rig.save("a/b", &"precious".into()).await;
     fs::write(rig.path("file"), "other").unwrap();
     for url in ["s3://lab/a/./b", "s3://lab/c/../a/b", "s3://lab/../lab/a/b", "s3://./lab/a/b"] {
@@ -202,7 +202,7 @@ async fn no_name_is_taken_for_the_one_that_a_url_would_make_of_it() {
 
 #[tokio::test]
 async fn put_leaves_out_the_draft_of_an_unfinished_get_so_that_the_folder_can_be_fetched() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("in")).unwrap();
     for name in ["in/file.part", "in/.lanternvault-0123456789abcdef.part"] {
         fs::write(rig.path(name), "bytes").unwrap();
@@ -216,7 +216,7 @@ async fn put_leaves_out_the_draft_of_an_unfinished_get_so_that_the_folder_can_be
 /// Linux follows 40 links in one path, and gives the same error for more as for a loop.
 #[tokio::test]
 async fn put_does_not_take_files_behind_too_many_links_for_a_loop() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for folder in
         ["chain", "links"].into_iter().map(String::from).chain((0..=41).map(|it| it.to_string()))
     {
@@ -255,7 +255,7 @@ async fn rm_of_a_folder_deletes_the_files_of_uploads_that_were_abandoned_before_
 
 #[tokio::test]
 async fn rm_of_a_folder_does_not_wait_for_writes_to_one_whose_name_begins_alike() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("saved"), "bytes").unwrap();
     rig.cli(["put", "saved", "s3://lab/run-1/"]).await.ok();
     // The gateway would wait for the writes to every name under the listing's prefix.
@@ -290,7 +290,7 @@ async fn a_key_that_is_revoked_while_its_listing_waits_for_writes_gets_no_listin
 
 #[tokio::test]
 async fn put_saves_nothing_from_outside_its_folder_until_it_is_told_to() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for folder in ["in", "private"] {
         fs::create_dir(rig.path(folder)).unwrap();
         fs::write(rig.path(folder).join("a"), folder).unwrap();
@@ -310,7 +310,7 @@ async fn put_saves_nothing_from_outside_its_folder_until_it_is_told_to() {
 
 #[tokio::test]
 async fn put_saves_the_rest_and_names_each_entry_that_it_cannot_unless_that_is_excluded() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir_all(rig.path("in/run/cache")).unwrap();
     for name in ["in/a", "in/run/z", "in/run/z.tmp", "in/run/cache/b"] {
         fs::write(rig.path(name), "bytes").unwrap();
@@ -330,7 +330,7 @@ async fn put_saves_the_rest_and_names_each_entry_that_it_cannot_unless_that_is_e
 
 #[tokio::test]
 async fn put_takes_standard_input() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("scratch")).unwrap();
     let mut shell = rig.command("sh");
     shell.env("TMPDIR", rig.path("scratch")).arg("-c");
@@ -343,7 +343,7 @@ async fn put_takes_standard_input() {
 
 #[tokio::test]
 async fn get_leaves_nothing_behind_if_a_folder_has_a_file_s_name() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     rig.save("run/a", &rig::random_bytes(1000)).await;
     fs::create_dir_all(rig.path("out/a")).unwrap();
     let get = rig.cli(["get", "s3://lab/run/", "out"]).await;

@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use protocol::{Credits, Profile, VersionId};
-use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, wait_for};
+use rig::{BUCKET, Ran, Rig, Setup, binary, small_profile, stand_in, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, report};
@@ -26,9 +26,12 @@ fn read(rig: &Rig, name: &str) -> String {
     fs::read_to_string(rig.path(name)).unwrap()
 }
 
-/// A network on which the lab has saved its folder `data`, with these files.
+/// A stand-in at which the lab has saved its folder `data`, with these files.
 async fn with_saved(files: &[(&str, &str)]) -> Rig {
-    let rig = three_nodes().start().await;
+    save_at(stand_in().await, files).await
+}
+
+async fn save_at(rig: Rig, files: &[(&str, &str)]) -> Rig {
     files.iter().for_each(|(name, text)| write(&rig, &format!("data/{name}"), text));
     rig.cli(["put", "data", FOLDERS[0], KEEPING]).await.ok();
     rig
@@ -96,7 +99,7 @@ async fn get_does_not_merge_two_files_on_a_disk_that_ignores_case() {
 
 #[tokio::test]
 async fn collecting_compares_a_folder_that_was_moved_into_place() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     write(&rig, "corrected/frame", "right");
     write(&rig, "data/frame", "wrong");
     rig.save("data/frame", &"wrong".into()).await;
@@ -237,7 +240,7 @@ async fn get_leaves_a_file_whose_only_receipt_has_ended() {
 
 #[tokio::test]
 async fn get_replaces_a_file_that_an_earlier_receipt_can_bring_back() {
-    let rig = with_saved(&[("notes", "monday")]).await;
+    let rig = save_at(three_nodes().start().await, &[("notes", "monday")]).await;
     write(&rig, "later/notes", "tuesday");
     rig.cli(["put", "later", FOLDERS[0], KEEPING]).await.ok();
     rig.cli(["get", FOLDERS[0], "data", KEEPING]).await.ok();
@@ -315,7 +318,7 @@ async fn get_follows_no_link_that_appears_while_it_runs() {
 
 #[tokio::test]
 async fn put_follows_no_link_out_of_its_folder_that_appears_after_its_walk() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for name in ["data/notes", "data/deep/notes", "data/stays", "private/notes"] {
         write(&rig, name, name);
     }
@@ -347,7 +350,7 @@ async fn get_outlasts_a_balancer_that_gives_every_other_request_to_a_failing_gat
 
 #[tokio::test]
 async fn put_outlasts_a_proxy_that_has_no_connection_left() {
-    let (rig, is_full) = (three_nodes().start().await, Cell::new(true));
+    let (rig, is_full) = (stand_in().await, Cell::new(true));
     write(&rig, "data/notes", "monday");
     let proxy = |line: &str| match line.starts_with("PUT /lab/data") && is_full.take() {
         true => Verdict::Answer(500, ""),

@@ -6,7 +6,7 @@ use std::fs;
 use futures::future::join_all;
 use metadata::Metadata;
 use protocol::{Credits, Receipt};
-use rig::{Process, Ran, Rig, Setup, binary, random_bytes, wait_for, wait_for_some};
+use rig::{Process, Ran, Rig, Setup, binary, random_bytes, stand_in, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::clients::{assert_same, write_folder};
@@ -123,7 +123,7 @@ async fn collecting_fails_for_a_copy_that_is_not_saved_and_for_files_that_are_no
 
 #[tokio::test]
 async fn a_dry_run_names_what_put_then_sends_and_changes_nothing() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     let put = ["put", "in", "s3://survey/run", "--exclude=empty", "--receipts=kept"];
     let (dry_run, unused) = ([&put[..], &["--dry-run"]].concat(), usage(&rig));
@@ -145,7 +145,7 @@ async fn a_dry_run_names_what_put_then_sends_and_changes_nothing() {
 
 #[tokio::test]
 async fn a_file_under_a_labs_key_is_checked_with_that_key_and_is_never_put_without_it() {
-    let (rig, url) = (three_nodes().start().await, "s3://survey/file");
+    let (rig, url) = (stand_in().await, "s3://survey/file");
     for (name, size_bytes) in [("key", 32), ("file", 100_000), ("other", 32)] {
         fs::write(rig.path(name), random_bytes(size_bytes)).unwrap();
     }
@@ -162,7 +162,7 @@ async fn a_file_under_a_labs_key_is_checked_with_that_key_and_is_never_put_witho
 
 #[tokio::test]
 async fn put_outlasts_a_proxy_that_has_lost_the_gateway() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("file"), "bytes").unwrap();
     let statuses = RefCell::new(vec![504, 502]);
     let proxy = |line: &str| {
@@ -175,7 +175,7 @@ async fn put_outlasts_a_proxy_that_has_lost_the_gateway() {
 
 #[tokio::test]
 async fn a_later_version_with_the_same_etag_and_second_gets_its_own_receipt() {
-    let (rig, bytes) = (three_nodes().start().await, random_bytes(10));
+    let (rig, bytes) = (stand_in().await, random_bytes(10));
     let second =
         |receipt: &Receipt| Metadata::of(&receipt.claim.entry.label).unwrap().modified_ms / 1000;
     let twice = async || {
@@ -192,7 +192,7 @@ async fn a_later_version_with_the_same_etag_and_second_gets_its_own_receipt() {
 
 #[tokio::test]
 async fn an_audit_that_cannot_open_its_receipts_leaves_no_earlier_report_standing() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("report.html"), "All passed").unwrap();
     fs::write(rig.path("kept"), "not a folder").unwrap();
     let audit = rig.cli(["audit", "s3://lab", "--out=report", "--receipts=kept"]).await;

@@ -8,7 +8,7 @@ use client::s3::{S3, S3Error};
 use gateway::{Access, AccessKey, Scope, Tenants};
 use protocol::calls::question::Locate;
 use protocol::{Committee, Credits, Form, Receipt};
-use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, wait_for};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, stand_in, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
@@ -63,7 +63,7 @@ async fn replaying(rig: &Rig) -> Liar {
 
 #[tokio::test]
 async fn a_rollback_is_noticed_whether_or_not_the_lab_had_the_older_receipt() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     let (good, bad) = (random_bytes(10_000), random_bytes(10_000));
     let (put, get) = (["put", "file", "s3://lab/"], ["get", "s3://lab/file", "file"]);
     let write = |bytes: &[u8]| fs::write(rig.path("file"), bytes).unwrap();
@@ -92,7 +92,7 @@ async fn a_rollback_is_noticed_whether_or_not_the_lab_had_the_older_receipt() {
 /// It looks like a colleague's overwrite, and so do bytes that the lab has never had.
 #[tokio::test]
 async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     let (good, bad) = (random_bytes(10_000), random_bytes(10_000));
     for bytes in [&bad, &good] {
         fs::write(rig.path("file"), bytes).unwrap();
@@ -128,7 +128,7 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
 
 #[tokio::test]
 async fn a_file_that_has_become_a_folder_or_the_reverse_overwrites_nothing() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("data")).unwrap();
     for (name, own, planted) in [("a", "a", "a/a"), ("b", "b/b", "b")] {
         let path = format!("data/{name}");
@@ -144,7 +144,7 @@ async fn a_file_that_has_become_a_folder_or_the_reverse_overwrites_nothing() {
 
 #[tokio::test]
 async fn a_file_that_someone_else_removed_is_missed_and_one_that_the_lab_removed_is_not() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for name in ["hidden", "kept", "removed"] {
         put(&rig, name).await;
     }
@@ -174,7 +174,7 @@ async fn a_file_that_someone_else_removed_is_missed_and_one_that_the_lab_removed
 
 #[tokio::test]
 async fn a_deletion_whose_answer_is_lost_is_recorded_and_one_that_did_nothing_is_not() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for name in ["kept", "run-deleted", "run-killed", "run-refused", "run-unsent"] {
         put(&rig, name).await;
     }
@@ -204,7 +204,7 @@ async fn a_deletion_whose_answer_is_lost_is_recorded_and_one_that_did_nothing_is
 
 #[tokio::test]
 async fn an_audit_that_gets_no_listing_leaves_no_earlier_pass_standing() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     rig.save("file", &random_bytes(1000)).await;
     rig.cli(AUDIT).await.ok();
     rig.gateways()[0].kill().await;
@@ -215,7 +215,7 @@ async fn an_audit_that_gets_no_listing_leaves_no_earlier_pass_standing() {
 
 #[tokio::test]
 async fn two_tenants_receipts_are_kept_apart_but_never_on_the_gateways_word() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     put(&rig, "notes").await;
     put(&rig, "first").await;
     let (key, _) = other_tenant(&rig).await;
@@ -313,7 +313,7 @@ async fn a_folder_with_no_pin_belongs_to_the_tenant_of_its_receipts_and_with_two
 
 #[tokio::test]
 async fn a_file_that_is_named_like_a_folder_does_not_hide_it() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     for key in ["run", "run/a", "run/b"] {
         rig.save(key, &random_bytes(1000)).await;
     }
@@ -334,7 +334,7 @@ async fn a_file_that_is_named_like_a_folder_does_not_hide_it() {
 
 #[tokio::test]
 async fn a_kept_receipt_is_not_written_again() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("file"), "bytes").unwrap();
     let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
     let kept = line["receipt"].as_str().unwrap();
@@ -346,7 +346,7 @@ async fn a_kept_receipt_is_not_written_again() {
 
 #[tokio::test]
 async fn a_kept_receipt_is_replaced_only_by_one_that_has_been_synced() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     let (source, library) = (rig.path("syncs.c"), rig.path("syncs.so"));
     fs::write(&source, "int fsync(int file) { return -1; } int fdatasync(int file) { return -1; }")
         .unwrap();
@@ -372,7 +372,10 @@ async fn keeping(rig: &Rig, args: &[&str]) -> Ran {
 }
 
 async fn with_a_kept_receipt() -> Rig {
-    let rig = three_nodes().start().await;
+    keep_receipts_at(stand_in().await).await
+}
+
+async fn keep_receipts_at(rig: Rig) -> Rig {
     for name in ["file", "filed"] {
         fs::write(rig.path(name), random_bytes(1000)).unwrap();
         keeping(&rig, &["put", name, "s3://lab/"]).await.ok();
@@ -461,7 +464,7 @@ async fn a_file_that_is_put_back_after_rm_is_watched_again() {
 
 #[tokio::test]
 async fn audit_and_renew_keep_the_receipt_of_a_later_version_only_if_it_has_the_same_bytes() {
-    let rig = with_a_kept_receipt().await;
+    let rig = keep_receipts_at(three_nodes().start().await).await;
     rig.cli(["treasury", "issue", &rig.network().key().public().to_string(), "1000000"]).await.ok();
     let save_again = async |bytes: &[u8]| {
         plant(&rig, "file", bytes).await;
@@ -548,7 +551,7 @@ async fn accepting_deletions_never_sets_aside_the_receipt_of_a_file_that_is_list
 
 #[tokio::test]
 async fn get_with_a_masked_receipt_leaves_the_sealed_one_in_the_folder() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("file"), "bytes").unwrap();
     let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
     let kept = line["receipt"].as_str().unwrap();

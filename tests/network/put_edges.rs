@@ -5,15 +5,14 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Stdio;
 
-use rig::{BUCKET, Ran, binary, random_bytes};
+use rig::{BUCKET, Ran, binary, random_bytes, stand_in};
 use tokio::io::AsyncWriteExt;
 
-use crate::damage::three_nodes;
 use crate::interceptor::{Verdict, intercepted};
 
 #[tokio::test]
 async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
-    let (rig, url) = (three_nodes().start().await, "s3://lab/file");
+    let (rig, url) = (stand_in().await, "s3://lab/file");
     rig.save("other", &random_bytes(1)).await;
     fs::write(rig.path("key"), random_bytes(32)).unwrap();
     fs::write(rig.path("file"), "secret").unwrap();
@@ -38,7 +37,7 @@ async fn put_does_not_replace_a_file_that_got_sse_c_since_its_listing() {
 
 #[tokio::test]
 async fn put_outlasts_a_gateway_that_is_away_for_its_first_listing() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("file"), "bytes").unwrap();
     let is_away = Cell::new(true);
     let judge = |line: &str| match line.contains("list-type") && is_away.take() {
@@ -50,7 +49,7 @@ async fn put_outlasts_a_gateway_that_is_away_for_its_first_listing() {
 
 #[tokio::test]
 async fn put_outlasts_a_gateway_that_is_away_when_it_begins() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::write(rig.path("file"), "bytes").unwrap();
     let requests = Cell::new(0);
     let judge = |_: &str| match requests.replace(requests.get() + 1) {
@@ -63,7 +62,7 @@ async fn put_outlasts_a_gateway_that_is_away_when_it_begins() {
 
 #[tokio::test]
 async fn a_key_with_a_dot_between_slashes_has_a_receipt() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     rig.save("other", &random_bytes(1)).await;
     let keys = ["run/./frame", "./é +%2F", "run/../other", ".."];
     for key in keys {
@@ -85,7 +84,7 @@ async fn a_key_with_a_dot_between_slashes_has_a_receipt() {
 
 #[tokio::test]
 async fn a_put_of_standard_input_that_is_killed_leaves_no_copy() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("scratch")).unwrap();
     let mut put = rig.command(binary());
     put.env("TMPDIR", rig.path("scratch")).args(["put", "-", "s3://lab/file"]);
@@ -98,7 +97,7 @@ async fn a_put_of_standard_input_that_is_killed_leaves_no_copy() {
 
 #[tokio::test]
 async fn standard_input_comes_back_as_a_private_file() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     let mut put = rig.command("sh");
     put.args(["-c", r#"umask 022; echo dump | "$0" put - s3://lab/file"#]).arg(binary());
     Ran::of(&mut put).await.ok();
@@ -108,7 +107,7 @@ async fn standard_input_comes_back_as_a_private_file() {
 
 #[tokio::test]
 async fn a_sparse_file_comes_back_with_its_holes() {
-    let rig = rig::stand_in().await;
+    let rig = stand_in().await;
     let image = fs::File::create(rig.path("image")).unwrap();
     image.write_all_at(b"middle", 2 << 20).and_then(|()| image.set_len(4 << 20)).unwrap();
     rig.cli(["put", "image", "s3://lab/"]).await.ok();
