@@ -4,8 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -13,8 +11,7 @@ use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
 use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt, TenantId};
-use tokio::sync::{RwLock, Semaphore};
-use tokio::time::timeout;
+use tokio::sync::{RwLock, Semaphore, SemaphorePermit};
 
 use super::attributes::Attributes;
 use super::contents::{Likeness, fingerprint, likeness};
@@ -27,7 +24,7 @@ use super::quote::Plan;
 use super::receipt::check_file_with_key;
 use super::retry::{despite_outages, first_answer, however_long_refused, note_progress};
 use super::transfer::{Done, Transfer, TransferOptions, accept};
-use super::turns::{Turns, within_open_files};
+use super::turns::{Answers, Turns, within_open_files};
 use super::upkeep::Upkeep;
 use super::waits::explain_waits;
 use super::{CHECKS_AT_ONCE, Place};
@@ -36,9 +33,6 @@ use crate::output::{Output, count, note};
 /// Enough for a thousand files a second between regions. More would only queue at the gateway, in
 /// front of other tenants.
 const UPLOADS_AT_ONCE: u32 = 2048;
-/// An upload that has had no answer for this long no longer counts among those. Its tenant probably
-/// waits for seals, which take minutes and are shared by the files that wait together.
-const SLOW_UPLOAD: Duration = Duration::from_secs(5);
 /// The most files that are begun and not finished, which bounds those that wait for a seal.
 const FILES_AT_ONCE: usize = 12_000;
 /// More than this would only fill the gateway's queue, and be refused.
@@ -98,6 +92,7 @@ struct Putting {
     /// spend what it needs to finish.
     scarce_credit: Option<RwLock<()>>,
     uploads: Semaphore,
+    answers: Answers,
     room: Semaphore,
     checks: Turns,
     /// How many files are saved with another time or mode than they have now.
@@ -152,6 +147,7 @@ impl Put {
             sealed: RefCell::default(),
             scarce_credit: is_scarce.then(RwLock::default),
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
+            answers: Answers::new(),
             room: Semaphore::new(BYTES_AT_ONCE as usize),
             checks: Turns::new(CHECKS_AT_ONCE),
             with_other_attributes: Cell::new(0),
@@ -203,10 +199,24 @@ impl Putting {
         }
     }
 
+    /// Thousands of files wait for their turn, so each step takes its memory only while it runs.
     async fn save_once(&self, file: &Local, share: &Share<'_>) -> Result<()> {
+        let turn = self.uploads.acquire().await?;
+        let stamp = Stamp::of(&file.path)?;
+        let (done, receipt) = Box::pin(self.send(file, stamp, share, turn)).await?;
+        Box::pin(self.report(done, file, stamp, *receipt)).await
+    }
+
+    /// Sends a file unless it is kept already. Returns a receipt that has been checked against it.
+    async fn send(
+        &self,
+        file: &Local,
+        stamp: Stamp,
+        share: &Share<'_>,
+        turn: SemaphorePermit<'_>,
+    ) -> Result<(Done, Box<Receipt>)> {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
-        let turn = Cell::new(Some(self.uploads.acquire().await?));
-        let stamp = Stamp::of(path)?;
+        let turn = Cell::new(Some(turn));
         let checking = self.checks.take(*size_bytes).await;
         let own = self.own.get(&place.key);
         let kept =
@@ -214,8 +224,7 @@ impl Putting {
         drop(checking);
         if let Some(receipt) = kept {
             share.skip(*size_bytes);
-            drop(turn);
-            return self.report(Done::Skipped, file, stamp, receipt).await;
+            return Ok((Done::Skipped, receipt.into()));
         }
 
         let paying = match &self.scarce_credit {
@@ -244,12 +253,8 @@ impl Putting {
             let afresh = afresh
                 .transpose()?
                 .map(|it| it.within(self.bounds.as_deref()).encrypted(encryption));
-            let mut put = pin!(afresh.as_ref().unwrap_or(&first).send(report));
-            if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
-                return outcome;
-            }
-            drop(turn.take());
-            put.await
+            let put = Box::pin(afresh.as_ref().unwrap_or(&first).send(report));
+            self.answers.wait_for(put, || drop(turn.take())).await
         };
         despite_outages(put).await?;
         drop(paying);
@@ -271,7 +276,7 @@ impl Putting {
             self.check_lower_version(own, &receipt)?;
         }
         drop((room, turn));
-        self.report(Done::Saved, file, stamp, receipt).await
+        Ok((Done::Saved, receipt.into()))
     }
 
     /// Hands a receipt back if it is for the bytes at `path`, under the lab's key if one is named.
