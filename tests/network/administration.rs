@@ -70,6 +70,8 @@ async fn an_operator_stakes_withdraws_and_leaves_with_its_collateral() {
     rig.cli(["node", "leave", &id, "--key", &key]).await.ok();
     let refunded = async || balance(&rig, &operator).await >= had + before.collateral.0;
     wait_for("the collateral", refunded).await;
+    let status = rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok();
+    assert!(!status.contains("node stake"), "a node that has left is told to stake: {status}");
     node.kill().await;
     assert_eq!(rig.status().await.under_replicated, 0);
     assert_eq!(rig.read("file").await.unwrap(), bytes);

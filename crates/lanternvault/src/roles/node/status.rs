@@ -151,7 +151,7 @@ impl Report {
             let amount = grouped(suspended);
             words += &format!("; {amount} more is suspended until it proves its replaced copies");
         }
-        if short > 0 {
+        if short > 0 && self.node.standing == Standing::Active {
             words += &format!("; `node stake` {} more to use all the room", grouped(short));
         }
         words
