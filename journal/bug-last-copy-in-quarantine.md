@@ -17,4 +17,8 @@ Our first version searched within every failed fetch. A second model pointed out
 A node with slots in quarantine now also looks up the sectors that readers have asked it for in vain, 64 at a time, and searches for any copy that the ledger lists as its own.
 The test is `a_replaced_copy_whose_records_have_all_rotted_is_found_once_a_reader_asks_for_it`. It costs such a node up to 64 questions in each slot.
 
-**What remains.** The node needs free room for what it finds. It cannot find a copy that is on standby or was offered, since the ledger does not list the number that it was sealed under. `so_is_a_copy_on_standby_which_the_ledger_does_not_list` shows that, and is expected to fail. A stranger who asks for many other sectors can delay the search for a replaced copy.
+**A copy that the ledger does not list.** One that is on standby, or was offered, was sealed under a number that the ledger does not give. Trying every number of a sector that a reader asks for was not enough, because no reader asks a node that is not listed.
+The node's notes of terms name each replica that it has held, but an audit dropped those with no segment. They are now kept while any slot is in quarantine, and each audit asks which of them are on standby. If a reader asks for a sector that has no note, the node tries each number that is on standby.
+The tests are `so_is_a_copy_on_standby_which_the_ledger_does_not_list` and `and_it_is_offered_although_no_reader_asks_for_it`.
+
+**What remains.** The node needs free room for what it finds. An unlisted copy is not found if both files of notes have rotted as well as both tables, since nothing then names its sector. A stranger who asks for many other sectors can delay the search for a replaced copy.

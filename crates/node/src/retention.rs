@@ -281,6 +281,11 @@ impl Retention {
         lock(&self.notes).retain(|&replica, _| is_relevant(replica));
     }
 
+    /// The replicas that have a note, in order.
+    pub(crate) fn replicas(&self) -> Vec<ReplicaId> {
+        lock(&self.notes).keys().copied().collect()
+    }
+
     /// Counts the trash, given how many segments of a replica are held from an index on.
     pub(crate) fn trash(&self, count_from: impl Fn(ReplicaId, u32) -> u64) -> Trash {
         let mut trash = Trash::default();

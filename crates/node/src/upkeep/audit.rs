@@ -34,7 +34,10 @@ impl Node {
             self.retention.save().await;
             reclaimed?;
         }
-        if self.store.absent_disks() == 0 {
+        if !self.store.quarantined().is_empty() {
+            // The notes may be all that is left to say what those slots hold.
+            self.want_standby_copies(&ledger.owed).await?;
+        } else if self.store.absent_disks() == 0 {
             self.retention.retain(|id| ledger.owed.contains_key(&id) || self.count_from(id, 0) > 0);
             self.retention.save().await;
         }

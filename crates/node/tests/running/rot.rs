@@ -388,9 +388,7 @@ async fn a_replaced_copy_whose_records_have_all_rotted_is_found_once_a_reader_as
     until(async || rig.holds(0, 3).await).await;
 }
 
-/// See `journal/bug-last-copy-in-quarantine.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the copy stays in quarantine")]
 async fn so_is_a_copy_on_standby_which_the_ledger_does_not_list() {
     let mut rig = Rig::with_data().await;
     for node in 0..4 {
@@ -410,4 +408,29 @@ async fn so_is_a_copy_on_standby_which_the_ledger_does_not_list() {
     let enough = rig.book().times_asked::<RosterOf>() + 16;
     until(async || rig.holds(0, 3).await || rig.book().times_asked::<RosterOf>() >= enough).await;
     assert!(rig.holds(0, 3).await, "the copy stays in quarantine");
+}
+
+/// Nobody would know to ask for it, and the sector may fall short long after the records rotted.
+#[tokio::test(flavor = "multi_thread")]
+async fn and_it_is_offered_although_no_reader_asks_for_it() {
+    let mut rig = Rig::with_data().await;
+    rig.wait_for_calls::<RosterOf>(12).await;
+    for node in 0..4 {
+        rig.stop_and_wait(node).await;
+    }
+    for table in ["table-1", "table-mirror-1"].map(|it| rig.nodes[0].config.data_dir.join(it)) {
+        fs::write(&table, vec![0xa5; size_bytes(&table)]).unwrap();
+    }
+    let node = rig.nodes[3].peer.clone();
+    rig.book().sectors.entry(SECTOR).and_modify(|sector| {
+        (sector.seats[0].replica, sector.seats[0].node) = (replica(3), node);
+    });
+    rig.book().data_roots = Some(roots(3));
+    rig.restart(0).await;
+    rig.wait_for_calls::<RosterOf>(2).await;
+
+    let segments = SegmentSet::first(3);
+    rig.book().roles.insert(replica(0), Role::Standby { ends: Window(99_000) });
+    rig.book().wanted = segments;
+    until(async || rig.has_sent(0, Action::OfferSegments { sector: SECTOR, segments })).await;
 }
