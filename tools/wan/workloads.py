@@ -13,11 +13,13 @@ import time
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import faults
 import stages
+import timeline
 import usage
 from network import Network
 
@@ -102,11 +104,14 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     before = sealed = usage.totals(network)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     report: Report = {}
+    watched: Future[Report] | None = None
     with subprocess.Popen(network.lab.command(*argv), env=network.environment(), **pipes) as process:
         try:
             for line in process.stdout or []:
                 if line.startswith("the traffic is running"):
                     began = time.time()
+                    if options.stages and not options.fault:
+                        watched = ThreadPoolExecutor().submit(timeline.watch, network, options.seconds)
                     faults.inflict(network, options.fault, options.seconds / max(1, len(options.fault)))
                 if line.startswith("reading back"):
                     sealed = usage.totals(network)
@@ -122,6 +127,8 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
         report |= over_time(json.loads(listed.read_text()), options)
         if options.stages:
             report["stages"] = stages.report(network.layout, began)
+        if watched:
+            report["time"] = watched.result() | timeline.receipts(network.layout, began)
     return report
 
 
