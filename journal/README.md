@@ -3,6 +3,8 @@
 One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
 Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists the earlier bugs, and how each was found. Later ones have [a page each](#bugs).
 
+**Speed today.** [Where the time goes](where-the-time-goes.md)
+
 **At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
 
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
