@@ -1,7 +1,7 @@
 //! A replica that had to be replaced costs its node a day's pay if it can still prove the copy, and
 //! all its collateral if it cannot.
 
-use protocol::calls::question::{Fate, FateOf, RedeemableBy};
+use protocol::calls::question::{Fate, FateOf, RedeemableBy, SectorsOf};
 use protocol::calls::report::Standing;
 use protocol::*;
 
@@ -46,6 +46,11 @@ fn stake() -> Credits {
 
 fn fee() -> Credits {
     profile().prices.repair_fee.times(SECTOR_SEGMENTS)
+}
+
+/// Whether the owner is told that it has no sector left.
+fn have_all_terms_ended(world: &World) -> bool {
+    world.ask(SectorsOf { owner: payer().public(), from: SectorId(0) }).sectors.is_empty()
 }
 
 fn wealth(world: &World, node: u32) -> Credits {
@@ -637,9 +642,10 @@ fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_
     let holders = world.holders(sector);
     holders.iter().for_each(|&node| world.conduct[node as usize] = Conduct::Dead);
     world.windows(profile().open_windows + 7 + 1);
-    assert_eq!(world.status().sectors, 0, "the term has not ended");
+    assert!(have_all_terms_ended(&world), "the term has not ended");
     world.conduct.fill(Conduct::Honest);
-    world.redeem_all(holders[0], Finding::Sound);
+    world.windows(1);
+    assert_eq!(world.status().sectors, 0);
     assert!(
         world.node(holders[0]).collateral >= STAKE - fee(),
         "it has forfeited a copy that it had"
@@ -652,7 +658,11 @@ fn nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy() {
     const TERM: u32 = 25;
     let (mut world, copies) = back_with_many_copies(TERM);
     (0..TERM).for_each(|_| redeem_slowly(&mut world, Finding::Sound));
-    assert_eq!(world.status().sectors, 0, "the term has not ended");
+    assert!(have_all_terms_ended(&world), "the term has not ended");
+    world.inspect(Scope::Backlog, Finding::Sound);
+    world.redeem_all(0, Finding::Sound);
+    world.windows(1);
+    assert_eq!(world.status().sectors, 0);
     let kept = world.node(0).collateral;
     assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
 }
