@@ -13,8 +13,19 @@ Overtime only puts the forfeit off. A copy that does not arrive then is forfeite
 
 **The cost.** The ledger has one more table. A node that stalls can keep its 16 places in the verifiers' backlog for longer, and its successors wait for the forfeit. If the term ends first, the owner gets it instead.
 
-**What remains.** An honest node still forfeits a copy whose term ends in overtime, or while none of the sector's replicas passes. The ledger cannot tell the second from a loss without keeping the sector after its term.
-We did not try that: a sector that outlives its term changes refunds, deletion and what `Locate` answers, and there was no time to test it.
-Both have a test that is expected to fail: `nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy` and `a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away`.
-A node whose disk is slower than the verifiers [can also forfeit between two offers](bug-forfeit-between-two-offers.md).
-The second test at first showed no forfeit, because it stopped a window before the term ended.
+**What that left.** An honest node still forfeited a copy whose term ended in overtime, or while none of the sector's replicas passed. The ledger cannot tell the second from a loss without keeping the sector after its term.
+A node whose disk was slower than the verifiers [also forfeited between two offers](bug-forfeit-between-two-offers.md).
+
+## After the term
+
+Under rules 12 the end of a term forfeits nothing. The sector stays, unpaid and hidden from its owner, as it already did for the decode of a repair, until what is suspended on it is settled.
+
+| choice | why |
+|---|---|
+| A replica that still has its seat is redeemed by passing again, and not by a decode | That is what it must do within its term to leave the repair queue. A decode of a seated copy would be confused with that of a repair, which has the same key |
+| One that was given up is dealt back, so that it can pass | A node gives up the replicas of a disk that is only unplugged |
+| The sector is kept for at most `redeem_windows` | Its other holders store it for nothing, and cannot leave meanwhile. A node that offers one copy just before each window could otherwise keep that up for a year |
+
+So a sound copy is still forfeited if verifiers have not reached it two weeks after its term. At 200 Mbit/s they decode a node of 12 TB in 12 days. An owner whose data was lost is compensated up to two weeks later than before.
+
+The tests are `nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy`, `a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away` and `after_a_term_each_node_that_proves_nothing_forfeits_to_the_owner_and_nobody_is_paid`.

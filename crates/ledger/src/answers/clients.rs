@@ -65,12 +65,13 @@ impl Ledger {
         }
     }
 
-    /// A repaired sector may be kept for weeks after its term, but only nodes are told so. Its files
-    /// cannot be renewed, and may outlast their tombstones.
+    /// A sector that was repaired or has suspensions may be kept for weeks after its term, but only
+    /// nodes are told so. Its files cannot be renewed, and may outlast their tombstones.
     pub fn has_ended_for(&self, caller: PublicKey, id: SectorId) -> bool {
         let mut seats = self.tables.sectors.get(id).into_iter().flat_map(|it| &it.seats);
         self.has_rules_11()
-            && seats.any(|seat| seat.replica(id).is_repair())
+            && (seats.any(|seat| seat.replica(id).is_repair())
+                || self.tables.kept_for_proof.contains(id))
             && !self.is_in_term(id)
             && self.node_id(caller).is_none()
     }

@@ -25,7 +25,9 @@ impl Ledger {
     fn assert_suspensions(&self) {
         let tables = &self.tables;
         for ((node, replica), suspension) in tables.suspensions.iter() {
-            let holder = tables.retired.get(replica).map(|retired| retired.node);
+            let seat =
+                self.seat_of(replica).filter(|_| tables.kept_for_proof.contains(replica.sector));
+            let holder = tables.retired.get(replica).map(|it| it.node).or(seat.map(|it| it.node()));
             assert_eq!(holder, Some(node), "{replica} was released with its collateral suspended");
             let timer = (suspension.until, replica.sector);
             assert!(tables.suspension_timers.contains(timer), "{replica} is suspended for ever");

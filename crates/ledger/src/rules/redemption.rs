@@ -8,6 +8,9 @@
 //! Verifiers may still be busy with a node's copies when that time runs out. Its suspensions then go
 //! into *overtime*, which only puts the forfeit off: the end of a term no longer returns them.
 //!
+//! Nor does the end of a term forfeit anything. The sector is kept, unpaid, until what is suspended on
+//! it is settled. Its other holders keep it for nothing meanwhile, so that ends after `redeem_windows`.
+//!
 //! A decode has no deadline that would stop a node from sealing its copy again. That gains it
 //! nothing: no window is paid for or passed afterwards, and it could have given notice for free.
 //!
@@ -131,9 +134,11 @@ impl Ledger {
     }
 
     /// A node must first serve any lost segment that it has failed to, or it could show verifiers its
-    /// copy and still keep from the owner what nobody else has.
+    /// copy and still keep from the owner what nobody else has. A replica that still has its seat is
+    /// redeemed by passing again.
     pub(crate) fn may_redeem(&self, node: NodeId, replica: ReplicaId) -> bool {
         self.tables.suspensions.contains((node, replica))
+            && self.tables.retired.contains(replica)
             && !self.tables.nodes[node].redeeming.contains(&replica)
             && (self.damage_of(replica).confirmed & self.lost_segments(replica.sector)).is_empty()
     }
@@ -150,6 +155,9 @@ impl Ledger {
             Finding::Sound => {
                 self.settle_suspended_pay(node, replica, true);
                 self.return_suspended(node, replica);
+                if self.has_rules_12() {
+                    self.tables.last_redeemed.insert(node, self.head.window);
+                }
             }
             Finding::Forged => self.forfeit_to_successor(node, replica),
             Finding::Undelivered if self.tables.overtime.contains((node, replica)) => {
@@ -172,7 +180,7 @@ impl Ledger {
                 let Suspension { until, was_due, .. } = self.tables.suspensions[(node, replica)];
                 let may_wait = !was_due
                     || self.has_rules_11() && !self.tables.nodes[node].is_away(self.profile());
-                if until < now && may_wait && self.awaits_verifiers(node) {
+                if until < now && may_wait && self.is_redeeming(node) {
                     if was_due {
                         self.tables.overtime.insert((node, replica), ());
                     }
@@ -186,6 +194,12 @@ impl Ledger {
         }
     }
 
+    /// A node reads its copies before it offers them, so verifiers may have none at this moment.
+    fn is_redeeming(&self, node: NodeId) -> bool {
+        let last = self.tables.last_redeemed.get(node);
+        last.is_some_and(|last| self.head.window <= last.after(1)) || self.awaits_verifiers(node)
+    }
+
     /// Whether verifiers have yet to decode a copy that the node has offered. Its other copies may
     /// be waiting behind that one. A stalemate does not count, since a node could keep that up.
     fn awaits_verifiers(&self, node: NodeId) -> bool {
@@ -193,18 +207,23 @@ impl Ledger {
         offered.filter_map(|&it| self.inspection(Scope::Backlog, it)).any(|it| it.retries == 0)
     }
 
-    /// The end of a term leaves nothing to prove. If the owner has lost data, it gets what is
-    /// suspended on replicas that were due. It also gets what is suspended for a seal that was never
-    /// shown, or is in overtime. The nodes get the rest back.
+    /// Called as each window closes, from the term's last on. A node gets back what is suspended, unless
+    /// the owner may have lost data and the replica was due, or a seal was never shown, or it is in
+    /// overtime. The owner gets that, once the node has had its time to prove the copy.
     pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
-        let Sector { owner, seats, .. } = self.tables.sectors[sector];
+        let Sector { owner, seats, ends, .. } = self.tables.sectors[sector];
         let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
+        let may_wait =
+            self.has_rules_12() && self.head.window < ends.after(self.profile().redeem_windows);
         for (node, replica) in self.suspensions_in(sector).into_iter().chain(seated) {
             let was_due = self.tables.suspensions.get((node, replica)).is_some_and(|it| it.was_due);
             let is_unproved =
                 self.owes_a_seal(replica) || self.tables.overtime.contains((node, replica));
-            if (is_whole || !was_due) && !is_unproved {
+            if (is_whole || !was_due) && !is_unproved || self.passes_again(replica) {
                 self.return_suspended(node, replica);
+            } else if may_wait && self.tables.suspensions.contains((node, replica)) {
+                self.tables.kept_for_proof.insert(sector, ());
+                self.deal_back(replica);
             } else {
                 let forfeit = self.forfeit_suspended(node, replica);
                 self.credit(owner, forfeit);
@@ -212,14 +231,31 @@ impl Ledger {
         }
     }
 
-    fn suspensions_in(&self, sector: SectorId) -> Vec<(NodeId, ReplicaId)> {
+    /// Whether a replica that was charged in its seat, as its term ended, has proved itself since.
+    fn passes_again(&self, replica: ReplicaId) -> bool {
+        let passes = |seat: Seat| {
+            self.tables.holdings[seat.place].is_passing() && self.is_decoded(replica.sector, &seat)
+        };
+        self.has_rules_12()
+            && self.seat_of(replica).is_some_and(passes)
+            && !self.owes_a_seal(replica)
+    }
+
+    pub(super) fn suspensions_in(&self, sector: SectorId) -> Vec<(NodeId, ReplicaId)> {
+        let kept =
+            self.tables.kept_for_proof.get(sector).map(|()| self.tables.sectors[sector].seats);
+        let seated = kept.into_iter().flatten().map(|seat| (seat.node(), seat.replica(sector)));
         let retired = self.retired_of(sector).map(|(replica, retired)| (retired.node, replica));
-        retired.filter(|&key| self.tables.suspensions.contains(key)).collect()
+        retired.chain(seated).filter(|&key| self.tables.suspensions.contains(key)).collect()
     }
 
     /// The node that has the seat now is paid as for a repair: once its own copy has been decoded.
+    /// After the term nobody takes a seat, and the owner is paid.
     fn forfeit_to_successor(&mut self, node: NodeId, replica: ReplicaId) {
         let forfeit = self.forfeit_suspended(node, replica);
+        if self.tables.kept_for_proof.contains(replica.sector) {
+            return self.credit(self.tables.sectors[replica.sector].owner, forfeit);
+        }
         let index = usize::from(self.tables.retired[replica].seat);
         let seat = self.tables.sectors[replica.sector].seats[index];
         if self.is_decoded(replica.sector, &seat) {

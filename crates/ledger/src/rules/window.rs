@@ -89,7 +89,8 @@ impl Ledger {
         for sector in self.sectors_ending_by(window) {
             self.end_term(sector);
             let awaits_verifiers = self.awaits_a_seal(sector) || self.awaits_a_decode(sector);
-            if !awaits_verifiers && !self.tables.lanes.contains(sector) {
+            let awaits_nodes = !self.suspensions_in(sector).is_empty();
+            if !awaits_verifiers && !awaits_nodes && !self.tables.lanes.contains(sector) {
                 self.free_sector(sector);
             }
         }

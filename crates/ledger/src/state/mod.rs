@@ -295,6 +295,10 @@ tables! {
     /// What was withheld for a repair that was replaced before its decode. It waits in escrow for as
     /// long as that copy's suspension.
     73 suspended_pay: (NodeId, ReplicaId) => Credits,
+    /// The last window in which each node redeemed a copy.
+    100 last_redeemed: NodeId => Window,
+    /// The sectors that outlive their terms, because their nodes may yet show that they kept them.
+    101 kept_for_proof: SectorId => (),
 }
 
 impl Ledger {

@@ -633,7 +633,6 @@ fn the_treasury_evicts_only_a_dead_node_which_goes_once_its_collateral_is_settle
 }
 
 #[test]
-#[should_panic(expected = "it has forfeited a copy that it had")]
 fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_were_away() {
     let mut world = World::new(4, 4);
     world.top_up_pads();
@@ -653,7 +652,6 @@ fn a_node_that_is_back_in_time_forfeits_nothing_although_a_term_ended_while_all_
 }
 
 #[test]
-#[should_panic(expected = "it has forfeited a copy that it had")]
 fn nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy() {
     const TERM: u32 = 25;
     let (mut world, copies) = back_with_many_copies(TERM);
@@ -667,9 +665,7 @@ fn nor_does_it_although_a_term_ends_before_verifiers_have_reached_its_copy() {
     assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
 }
 
-/// See `journal/bug-forfeit-between-two-offers.md`.
 #[test]
-#[should_panic(expected = "it has forfeited a copy that it had")]
 fn nor_does_it_although_verifiers_have_finished_one_offer_before_it_has_read_the_next() {
     let (mut world, copies) = back_with_many_copies(TERM_WINDOWS);
     while let Some(&next) = world.redeemable(0).first() {
@@ -679,4 +675,74 @@ fn nor_does_it_although_verifiers_have_finished_one_offer_before_it_has_read_the
     }
     let kept = world.node(0).collateral;
     assert_eq!(kept, STAKE - fee().times(copies), "it has forfeited a copy that it had");
+}
+
+#[test]
+fn a_node_that_stops_redeeming_in_overtime_forfeits_the_rest_within_two_windows() {
+    let (mut world, copies) = back_with_many_copies(TERM_WINDOWS);
+    for _ in 0..8 {
+        let next = world.redeemable(0)[0];
+        world.must(&key("node", 0), Action::Redeem(vec![next]));
+        world.inspect_one(Scope::Backlog, next, Finding::Sound);
+        world.windows(1);
+    }
+    assert_eq!(world.node(0).suspended, (stake() - fee()).times(copies - 8));
+    world.windows(2);
+    assert_eq!(world.node(0).suspended, Credits::ZERO);
+    assert_eq!(world.node(0).collateral, STAKE - fee().times(8u32) - stake().times(copies - 8));
+}
+
+/// The term of the only sector has just ended. Its first replica was replaced, and then all three
+/// holders died. Returns the node that was replaced, too.
+fn ended_with_nobody_passing() -> (World, u32) {
+    let mut world = World::new(4, 4);
+    world.top_up_pads();
+    let sector = world.open_for(8);
+    world.grow(sector, SECTOR_SEGMENTS);
+    let replaced = world.holders(sector)[0];
+    world.conduct[replaced as usize] = Conduct::Dead;
+    world.windows_with_repair(5);
+    assert!(!world.holders(sector).contains(&replaced));
+    world.conduct.fill(Conduct::Dead);
+    world.windows(world.sector(sector).ends.0 + 1 - world.ledger.time().window.0);
+    assert!(have_all_terms_ended(&world));
+    (world, replaced)
+}
+
+#[test]
+fn after_a_term_each_node_that_proves_nothing_forfeits_to_the_owner_and_nobody_is_paid() {
+    let (mut world, replaced) = ended_with_nobody_passing();
+    let (funds, earned) = (world.balance(&payer()), world.node(replaced).balance);
+    world.conduct[replaced as usize] = Conduct::Honest;
+    world.redeem_all(replaced, Finding::Sound);
+    for seated in (0..4).filter(|&node| node != replaced) {
+        assert_eq!(world.redeemable(seated), []);
+    }
+    world.windows(profile().redeem_windows - 1);
+    assert_eq!((world.status().sectors, world.balance(&payer())), (1, funds));
+    assert!(have_all_terms_ended(&world));
+
+    world.windows(1);
+    assert_eq!(world.status().sectors, 0);
+    assert_eq!(world.balance(&payer()), funds + (stake() - fee()).times(3u32));
+    let status = world.node(replaced);
+    assert_eq!((status.collateral, status.balance), (STAKE - fee(), earned));
+}
+
+#[test]
+fn a_replica_that_was_given_up_gets_its_collateral_back_if_it_passes_after_the_term() {
+    for (conduct, lost) in [(Conduct::Honest, fee()), (Conduct::DropsLeaves(100), stake())] {
+        let mut world = World::new(3, 3);
+        world.top_up_pads();
+        let sector = world.open_for(7);
+        world.grow(sector, SECTOR_SEGMENTS);
+        let node = world.holders(sector)[0];
+        give_up(&mut world, sector, 0);
+        world.conduct.fill(Conduct::Dead);
+        world.windows(profile().open_windows + 7 + 1);
+        assert!(have_all_terms_ended(&world));
+        world.conduct[node as usize] = conduct;
+        world.outlast_suspensions();
+        assert_eq!((world.status().sectors, world.node(node).collateral), (0, STAKE - lost));
+    }
 }
