@@ -51,7 +51,7 @@ An honest node with a choked uplink cannot be told from one that refuses reads, 
 
 We promised that a node which never seals forfeits, and also that an honest node which proves its copies loses at most two days' pay. Take a node whose syncs fail until its replica is replaced, and one that chooses not to seal.
 Both answer every slot, serve every read and commit nothing, and either can send any message that the other can. The ledger has the same history for both when it charges them, so it cannot keep both promises. We keep the second, and the first is [a stated limit](checking-the-limits.md).
-`a_node_that_never_commits_a_seal_is_unpaid_and_replaced_and_loses_just_the_repair_fee` holds it, and `a_node_that_never_seals_forfeits_the_replica_s_collateral` is expected to fail. The same goes for a node that commits and then misses the first challenge, as one that restarts does.
+`a_node_that_never_commits_a_seal_is_unpaid_and_replaced_and_loses_just_the_repair_fee` holds it, and the first promise is withdrawn. The same goes for a node that commits and then misses the first challenge, as one that restarts does.
 
 | idea | why we did not take it |
 |---|---|
