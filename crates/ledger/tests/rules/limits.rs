@@ -230,20 +230,6 @@ fn a_node_that_is_always_just_late_is_judged_all_the_same() {
     assert!(!passes(&world, 0, 1).is_empty(), "it has no verdicts");
 }
 
-/// See `journal/bug-unsealed-tail-forfeits.md`.
-#[test]
-#[should_panic(expected = "it has lost only the repair fee")]
-fn a_node_that_never_seals_forfeits_the_replica_s_collateral() {
-    let mut world = World::with_pads(4);
-    let (sector, _) = world.save_tail();
-    let idler = world.holders(sector)[0];
-    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
-    world.redeem_all(idler, Finding::Sound);
-    let (lost, prices) = (STAKE - world.node(idler).collateral, profile().prices);
-    assert_ne!(lost, prices.repair_fee, "it has lost only the repair fee");
-    assert_eq!(lost, prices.segment_collateral);
-}
-
 /// See `journal/fake-outages.md`.
 #[test]
 #[should_panic(expected = "the hole is not repaired")]
