@@ -472,3 +472,4 @@ These are fixed, or went with the code that had them:
 - [The access log lost lines under load](bug-access-log-lost-lines-under-load.md)
 - [A gateway has all of its history, or serves nothing](complete-or-closed.md)
 - [Revoked keys stay revoked](revoked-keys.md)
+- [Forgiving one outage in each window](forgiving-an-outage.md)

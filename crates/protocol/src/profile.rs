@@ -279,6 +279,12 @@ impl Profile {
         (2 * self.deadline_ms).div_ceil(self.slot_ms) + 2
     }
 
+    /// The most slots that nodes can choose to their liking by faking an outage: those that count
+    /// before it is over, and those that are open then. The lap that follows is longer by so many.
+    pub fn slots_chosen_in_an_outage(&self) -> u32 {
+        2 * self.slots_ahead()
+    }
+
     /// For how many slots after its first batch a segment takes more. That is half a window, or less
     /// if a node would otherwise not have [its time to seal](Self::sealing_slots) within the window.
     /// A window that is too short for that in any case is left as it is, and the seal is due later.

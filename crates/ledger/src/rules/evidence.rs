@@ -37,6 +37,13 @@ impl Ledger {
         self.tables.dates.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) < window);
     }
 
+    /// Records that the open window sweeps every replica again, from its latest slot on.
+    pub(super) fn date_second_sweep(&mut self) {
+        if let Some(dates) = self.tables.dates.get_mut(self.head.window) {
+            dates.first_slot_at = dates.last_slot_at;
+        }
+    }
+
     /// Records that a node went unheard in this window.
     pub(super) fn date_unheard(&mut self, id: NodeId) {
         let window = self.head.window;

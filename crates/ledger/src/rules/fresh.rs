@@ -107,6 +107,10 @@ impl Ledger {
         from.take_while(move |(key, _)| key.node == node)
     }
 
+    pub(super) fn has_fresh_bytes(&self, node: NodeId, round: RoundId) -> bool {
+        self.fresh_from(node, ReplicaId::FIRST).any(|(_, entry)| entry.is_drawn_in(round))
+    }
+
     /// What a slot asks of a node besides its roster.
     pub(crate) fn fresh_draws(&self, node: NodeId, round: RoundId, seed: &Seed) -> Vec<Draw> {
         let urn = urn_of(self.fresh_from(node, ReplicaId::FIRST), round);

@@ -22,6 +22,7 @@ mod maintenance;
 mod membership;
 mod money;
 mod offer;
+mod outage;
 mod pad;
 mod pad_queue;
 mod placement;

@@ -47,8 +47,10 @@ impl Ledger {
         for node in (0..nodes).map(NodeId) {
             self.settle_node(node, round, turn, seed, judgement);
         }
-        for &node in &judgement.unheard {
-            self.settle_unheard(node, round, turn, seed);
+        if !self.forgives_outage(round, judgement) {
+            for &node in &judgement.unheard {
+                self.settle_unheard(node, round, turn, seed);
+            }
         }
         self.write_off_unheard_newcomers(nodes, judgement);
         self.head.tick = self.head.tick.after(1);
@@ -199,6 +201,9 @@ impl Ledger {
 
     /// While most nodes owe a part the trouble is the verifiers', and the window waits for good.
     fn end_lap(&mut self) {
+        if let Some(lap) = self.take_lap_for_outage() {
+            return self.head.lap = lap;
+        }
         let debtors = self.tables.nodes.iter().filter(|(_, node)| !node.owed_parts.is_empty());
         let debtors: Vec<NodeId> = debtors.map(|(id, _)| id).collect();
         let provers = self.tables.nodes.iter().filter(|(_, node)| node.proving.replicas > 0);

@@ -28,6 +28,7 @@ impl Ledger {
         self.file_faults(&nodes);
         self.compact_rosters();
         self.tables.frozen = Default::default();
+        self.tables.outages.remove(window);
         for id in nodes {
             self.end_maintenance_if_over(id);
             self.let_go_if_done(id);

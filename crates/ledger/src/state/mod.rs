@@ -49,7 +49,7 @@ pub(crate) use pad::{Pad, PadPool, PadUsage, PadWait, PoolOf};
 pub(crate) use past::PastRestores;
 pub(crate) use repair::Repair;
 pub use round::Round;
-pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
+pub(crate) use round::{Claim, Debut, Lap, Outage, Purpose, WindowDates};
 pub(crate) use sector::{Avoided, Seat, Sector};
 use table::Table;
 pub(crate) use tail::{
@@ -299,6 +299,8 @@ tables! {
     100 last_redeemed: NodeId => Window,
     /// The sectors that outlive their terms, because their nodes may yet show that they kept them.
     101 kept_for_proof: SectorId => (),
+    /// The outage that the open window has forgiven, if any.
+    102 outages: Window => Outage,
 }
 
 impl Ledger {

@@ -98,11 +98,20 @@ impl Round {
     }
 }
 
-/// When a window's first and latest slots that counted took place, by the verifiers' clocks.
+/// When a window's last whole sweep began, and when its latest slot counted, by the verifiers' clocks.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WindowDates {
     pub(crate) first_slot_at: UnixTime,
     pub(crate) last_slot_at: UnixTime,
+}
+
+/// A run of slots in which verifiers heard too few nodes, and that faults nobody.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outage {
+    /// How many slots have counted since it began.
+    pub(crate) counted_slots: u32,
+    /// Whether the lap that makes up for it has begun.
+    pub(crate) has_lap: bool,
 }
 
 /// A run of slots, all of which must count before the next lap or window begins.
