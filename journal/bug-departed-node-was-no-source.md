@@ -43,6 +43,7 @@ The tests are `a_sector_is_rebuilt_from_a_node_that_had_left_which_then_leaves_a
 
 It costs one more table on the ledger. A node with no stake can now make verifiers try four reads at a time, while some sector has a segment that nobody serves.
 
-## What remains
+## A node that has left and moved
 
-Such a node is found only at the address that it last had.
+Such a node was found only at the address that it last had. It already sent the ledger its new one, as any node does, and was refused. Rules 12 take that offer, and a reader asks the ledger again for the address of each such node that has not just answered.
+An operator can have any number of departed keys, so their offers get no free pass into a crowded slot. The test is `an_evicted_node_is_found_and_repaired_from_at_a_new_address`.

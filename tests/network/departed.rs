@@ -101,3 +101,19 @@ async fn the_gateway_saves_it_again_if_that_node_cannot_offer_its_copy() {
     let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn an_evicted_node_is_found_and_repaired_from_at_a_new_address() {
+    let (rig, bytes, nodes) = evict_one_and_kill_the_rest().await;
+    // The gateway looks for it at its old address first.
+    assert!(rig.read("file").await.is_err());
+    let mut config: node::Config = nodes[0].config();
+    config.listen.set_ip([127, 0, 0, 2].into());
+    nodes[0].write_config(&node::Config { public_address: None, ..config });
+    nodes[0].restart().await;
+    wait_for("a read", async || rig.read("file").await.is_ok_and(|read| read == bytes)).await;
+    // No slot counts until some nodes answer.
+    futures::future::join_all(["north", "south"].map(|region| rig.add_node(region))).await;
+    let is_back = async || rig.status().await.nodes.iter().any(|it| it.id == nodes[0].id);
+    wait_for("verifiers to read its offer", is_back).await;
+}

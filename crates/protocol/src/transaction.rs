@@ -82,7 +82,7 @@ pub enum Action {
     /// An operator gives notice. The node hands over every replica, then gets its collateral back.
     Leave { node: PublicKey },
 
-    /// A node has moved, or has more or less room.
+    /// A node has moved, or has more or less room. It may have left the network.
     Offer(NodeOffer),
     /// A node has sealed and synced a new replica that it was asked to make, with these roots.
     CommitRepair { replica: ReplicaId, roots: Vec<SealedRoot> },

@@ -3,7 +3,6 @@
 //! Such a node keeps its copy of a degraded sector, which may be the last, but the ledger does not
 //! list it. So a read that every listed holder has failed asks those that still run.
 
-use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use daemon::{Cache, lock};
 use futures::{StreamExt, stream};
 use net::Progress;
-use protocol::calls::directory::{DirectoryChanges, DirectoryPage, FindReplicas};
+use protocol::calls::directory::{DirectoryChanges, FindReplicas};
 use protocol::calls::node::NodeError;
 use protocol::calls::report::StatusOf;
 use protocol::{Call, Peer, Profile, PublicKey, ReplicaId, SectorId};
@@ -34,8 +33,6 @@ const LEAST_BYTES_PER_S: f64 = 256e3;
 
 /// What a reader knows of the nodes that have left.
 pub(super) struct Departed {
-    /// They can change their addresses only while they are members again.
-    addresses: Mutex<HashMap<PublicKey, String>>,
     running: Mutex<Vec<Peer>>,
     refreshed: Cache<(), ()>,
 }
@@ -43,7 +40,7 @@ pub(super) struct Departed {
 impl Departed {
     pub(super) fn new(profile: &Profile) -> Self {
         let refreshed = Cache::new(profile.window() / LISTS_PER_WINDOW);
-        Self { addresses: Mutex::default(), running: Mutex::default(), refreshed }
+        Self { running: Mutex::default(), refreshed }
     }
 
     pub(super) fn last_listed(&self) -> Vec<Peer> {
@@ -52,16 +49,12 @@ impl Departed {
 }
 
 impl Reader {
-    /// The nodes that have left the network, and have lately answered at their last addresses.
+    /// The nodes that have left the network, and have lately answered.
     pub async fn departed_nodes(&self) -> Vec<Peer> {
-        let Departed { addresses, running, refreshed } = &self.0.departed;
+        let Departed { running, refreshed } = &self.0.departed;
         let refresh = async {
             let everyone = DirectoryChanges { known: Vec::new() };
             let Ok(pages) = self.0.network.ask(&everyone, ASK_TIMEOUT).await else { return };
-            for DirectoryPage { members, departed, .. } in &pages {
-                let taken_back = members.iter().filter(|node| departed.contains(&node.key));
-                lock(addresses).extend(taken_back.map(|node| (node.key, node.address.clone())));
-            }
             let keys = Vec::from_iter(pages.into_iter().flat_map(|page| page.departed));
             let calls = stream::iter(keys).map(|key| self.peer_if_running(key));
             let peers: Vec<_> = calls.buffer_unordered(CONCURRENT_CALLS).collect().await;
@@ -71,16 +64,18 @@ impl Reader {
         self.0.departed.last_listed()
     }
 
+    /// The ledger is asked for its address only if it has not just answered.
     async fn peer_if_running(&self, key: PublicKey) -> Option<Peer> {
-        let addresses = &self.0.departed.addresses;
-        let known = lock(addresses).get(&key).cloned();
-        let address = match known {
-            Some(address) => address,
-            None => self.0.network.ask(&StatusOf(key), ASK_TIMEOUT).await.ok()??.address,
-        };
-        lock(addresses).insert(key, address.clone());
-        let node = Peer { key, address };
-        self.copies_at(node.clone(), SectorId(0)).await.map(|_| node)
+        let answering =
+            async |node: Peer| self.copies_at(node.clone(), SectorId(0)).await.map(|_| node);
+        let known = self.0.departed.last_listed().into_iter().find(|node| node.key == key);
+        if let Some(node) = known
+            && let Some(node) = answering(node).await
+        {
+            return Some(node);
+        }
+        let address = self.0.network.ask(&StatusOf(key), ASK_TIMEOUT).await.ok()??.address;
+        answering(Peer { key, address }).await
     }
 
     async fn copies_at(&self, node: Peer, sector: SectorId) -> Option<Vec<Holder>> {

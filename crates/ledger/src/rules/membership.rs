@@ -57,12 +57,14 @@ impl Ledger {
         Ok(())
     }
 
+    /// A node that has left may still have a last copy, so it too can say where it is.
     pub(super) fn change_offer(
         &mut self,
         key: PublicKey,
         offer: NodeOffer,
     ) -> Result<(), Rejection> {
-        let node = self.as_node(key)?;
+        let known = self.tables.node_ids.get(key).filter(|_| self.has_rules_12());
+        let node = known.map_or_else(|| self.as_node(key), |&id| Ok(id))?;
         require_text(&offer.address, MAX_ADDRESS_BYTES)?;
         self.tables.nodes[node].offer = offer;
         Ok(())

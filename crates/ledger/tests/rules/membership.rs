@@ -196,3 +196,16 @@ fn a_new_seal_is_for_new_sectors_only() {
     let new = world.save(1);
     assert_eq!((world.sector(old).seal, world.sector(new).seal), (old_seal, slower));
 }
+
+#[test]
+fn a_node_that_has_left_can_say_where_it_is_and_gets_no_work_by_that() {
+    let mut world = World::new(3, 3);
+    world.must(&key("operator", 0), Action::Leave { node: key("node", 0).public() });
+    world.windows(1);
+    let moved = || Action::Offer(NodeOffer { address: "new:1".into(), capacity_segments: 1000 });
+    world.must(&key("node", 0), moved());
+    assert_eq!(world.ledger.peer(NodeId(0)).address, "new:1");
+    assert_eq!(world.status().nodes.len(), 2);
+    world.rejects(&payer(), Action::OpenSector { term_windows: 1 }, Rejection::TooFewNodes);
+    world.rejects(&payer(), moved(), Rejection::Unauthorised);
+}
