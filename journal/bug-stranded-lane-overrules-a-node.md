@@ -16,8 +16,20 @@ The receipt's own certificate was rejected as evidence, since earlier batches of
 
 **The cost.** It takes rules 11, and one more small file for each masked batch.
 
-**What remains.** The treasury can still close a lane whose only honest node has been away for a window.
-`a_lane_keeps_what_its_only_honest_node_has_opened_however_long_that_is_away` is expected to fail.
+## While the honest node is away
 
-We looked for a rule that does better, and found none. While that node is away, nobody who is honest and in reach knows of the batch, so the ledger sees just what it would if the node were dead and the other two honest. Waiting for ever would then stop the owner's uploads for good.
-Taking its certificate after the close would change the root of a segment that others have sealed. The node does keep the batch, since it deletes at once only what it never opened.
+The treasury could still close a lane whose only honest node had been away for a window. We had argued that nobody who is honest and in reach then knows of the batch. That overlooked the gateway.
+
+Under rules 12 the gateway lists its batches up to the last that has a receipt, and shows that receipt. The lane then does not close without them.
+
+| evidence | why, or why not |
+|---|---|
+| A lock certificate | It covers the whole chain, but the gateway sees one only when it relays |
+| The three nodes' signatures on their commitments | They cover the chain too, but a lying node can send its own to the verifiers and not to the gateway |
+| A receipt for every batch | Lying nodes can leave one batch without a receipt, and open the next |
+| **The last receipt, and the owner's word for the batches before it** | Chosen. A lying owner could get nodes faulted for an invented batch. So its word counts only in the treasury's close, and never against a lock certificate or all three nodes |
+
+**What remains.** The gateway keeps that list in memory. If it too restarts before the verifiers are back, the close can still drop the batch. Its catalogue has the receipts, but not the batches between them.
+Taking the node's certificate after the close would change the root of a segment that others have sealed. The node does keep the batch, since it deletes at once only what it never opened.
+
+The tests are `a_lane_keeps_what_its_only_honest_node_has_opened_however_long_that_is_away` and `the_treasury_s_close_keeps_a_file_that_only_its_gateway_and_an_absent_node_know_of`.

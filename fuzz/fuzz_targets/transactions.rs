@@ -117,6 +117,17 @@ fn actions(
     }));
     let statement = Locked { lane, epoch: 0, chain: Chain { batches: count, ..Chain::EMPTY } };
     let lock = Certified { statement, signature: locked.lock };
+    let saved = Saved {
+        sector,
+        owner: payer().public(),
+        segment_bytes: seal.segment_bytes() as u32,
+        contents: Contents::Batch(lane.place(batch)),
+        replicas: commitments
+            .map(|commitment| SavedReplica { node, number: first, commitment, form: Form::Masked }),
+        ends: Window(count),
+        contacts: Vec::new(),
+    };
+    let receipt = Certified { signature: world.network_signature(&saved), statement: saved }.into();
     let journal = Vote::Journal { id: end.into(), replaces: (first > 0).then_some(first.into()) };
     let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
@@ -190,6 +201,7 @@ fn actions(
         (payer(), Action::Freeze(lane)),
         (own.clone(), Action::ListLocked { batches: stored.clone(), lock: lock.into() }),
         (own.clone(), Action::ListStored { lane, batches: stored }),
+        (payer(), Action::ListReceipted { lane, batches: locked.batches.clone(), receipt }),
         (treasury(), Action::CloseStranded(sector)),
         (voter.clone(), Action::Vote(Vote::FalseCopy(lane, small[0] % 4))),
         (voter.clone(), Action::Vote(Vote::Advance(lane, locked.clone()))),

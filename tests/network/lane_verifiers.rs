@@ -6,11 +6,13 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use cheat::{Treachery, corrupt};
 use futures::future::join_all;
-use protocol::calls::lanes::{EndOfLane, MaskBatch, StrandedAt};
+use protocol::calls::lanes::{EndOfLane, LaneEnd, MaskBatch, StrandedAt};
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::BatchesOf;
 use protocol::calls::witness::LogMark;
-use protocol::{Action, Certified, Contents, LaneTerms, PlacedBatch, Profile, Signed};
+use protocol::{
+    Action, Certified, Contents, LaneId, LaneTerms, Place, PlacedBatch, Profile, Signed,
+};
 use rig::{
     BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
@@ -358,6 +360,31 @@ async fn a_disputed_lane_holds_up_no_handover_and_the_treasury_closes_it() {
     assert!(scene.payer.network.ask(&StrandedAt(terms.id), PATIENCE).await.unwrap().is_some());
     rig.cli(["treasury", "close-lane", &terms.id.sector.to_string()]).await.ok();
     assert_eq!(scene.payer.close_lane(terms.id).await, kept(&batches.each_ref()));
+}
+
+#[tokio::test]
+async fn the_treasury_s_close_keeps_a_file_that_only_its_gateway_and_an_absent_node_know_of() {
+    let rig = Setup::default().start().await;
+    let (verifiers, files) = (rig.verifiers(), save_some(&rig, "file").await);
+    let (key, bytes) = &files[3];
+    let receipt = rig.s3().receipt(BUCKET, key).await.unwrap();
+    let (nodes, Place { sector, index: segment, .. }) =
+        (rig.holders(&receipt), receipt.claim.record.place);
+    join_all(verifiers.iter().chain(&nodes).map(Process::kill)).await;
+    verifiers.iter().for_each(|it| fs::remove_file(it.file(JOURNAL[0])).unwrap());
+    nodes[..2].iter().for_each(Process::empty_data_dir);
+    join_all(verifiers.iter().chain(&nodes[..2]).map(Process::restart)).await;
+
+    let lane = LaneId { sector, segment };
+    let end = wait_for_some("the lane to close", async || {
+        _ = rig.cli(["treasury", "close-lane", &sector.to_string()]).await;
+        rig.network().ask(&EndOfLane(lane), rig.profile().slot()).await.ok()
+    });
+    let has_it = |it: &proof::Batch| it.hash == receipt.claim.record.batch;
+    let is_kept = matches!(end.await, LaneEnd::Kept(batches) if batches.iter().any(has_it));
+    assert!(is_kept, "a batch that has a receipt was dropped");
+    nodes[2].restart().await;
+    wait_for("a read", async || rig.read(key).await.is_ok_and(|read| read == bytes)).await;
 }
 
 #[tokio::test]

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::calls::question::Unheeded;
 use crate::{
-    Certified, Credits, LaneId, LeaseId, Locked, PadId, PublicKey, Release, ReplicaId, SectorId,
-    SegmentSet, Signed, Statement, StoredBatch, Tick, Verifier, Vote, Window,
+    Certified, Credits, LaneBatch, LaneId, LeaseId, Locked, PadId, PublicKey, Release, ReplicaId,
+    Saved, SectorId, SegmentSet, Signed, Statement, StoredBatch, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -153,7 +153,8 @@ pub enum Action {
     /// A node of a stranded lane lists the batches that it holds beyond the ledger's, up to
     /// [`crate::MAX_BATCHES_AHEAD`]. Its first list stands.
     ListStored { lane: LaneId, batches: Vec<StoredBatch> },
-    /// The treasury closes a sector's stranded lane on the batches that two of its nodes list.
+    /// The treasury closes a sector's stranded lane on the batches that two of its nodes list, or that
+    /// a lock certificate or a receipt covers.
     CloseStranded(SectorId),
 
     /// A gateway says that nobody heeds these verifiers, under its lease or an earlier one.
@@ -169,6 +170,10 @@ pub enum Action {
     /// [`MAX_AVOIDED_NODES`]. They are left out only if they are few, and there is a place without them.
     /// With `region_of`, that node's whole region is left out first, however large it is.
     OpenSectorAvoiding { term_windows: u32, nodes: Vec<PublicKey>, region_of: Option<PublicKey> },
+
+    /// The owner of a stranded lane lists its batches beyond the ledger's, up to the last that has a
+    /// receipt, and shows that receipt. The lane does not close without them. Its first list stands.
+    ListReceipted { lane: LaneId, batches: Vec<LaneBatch>, receipt: Box<Certified<Saved>> },
 }
 
 /// One segment in an [`Action::CommitSeals`].

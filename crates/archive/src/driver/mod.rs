@@ -4,6 +4,7 @@
 mod calls;
 mod packing;
 mod sending;
+mod stranded;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -366,6 +367,7 @@ impl Driver {
             biased;
             kept = calls::kept_batches(&self.network, lane) => kept,
             never = calls::keep_ready(&self.network, &nodes) => match never {},
+            never = self.list_if_stranded(lane, &shared) => match never {},
         };
         self.tell(Event::LaneClosed { lane, kept });
         lock(&self.state).lanes.remove(&lane);

@@ -39,9 +39,11 @@ const LONG_BATCH_BYTES: usize = 4 << 20;
 pub(super) struct SharedLane {
     /// The hash of the latest header, which is known once its batch is packed.
     head: Mutex<Option<Arc<SetOnce<ChainHash>>>>,
-    sent: Mutex<Vec<Batch>>,
+    pub(super) sent: Mutex<Vec<Batch>>,
     /// By index, for verifiers that have missed some.
-    signed: Mutex<BTreeMap<u32, SignedBatch>>,
+    pub(super) signed: Mutex<BTreeMap<u32, SignedBatch>>,
+    /// By index, in case the lane is stranded.
+    pub(super) receipts: Mutex<BTreeMap<u32, Arc<Certified<Saved>>>>,
     /// Only the relay needs them.
     pub(super) terms: SetOnce<Option<LaneTerms>>,
     /// Once this is set, no more bytes are sent.
@@ -97,7 +99,11 @@ impl Driver {
                 certificate = Box::pin(self.certify(&attempt, batch, &checked)).await;
             }
             let found = match certificate {
-                Some(it) => Some((Place::of_batch(lane.sector, lane.place(batch)), Arc::new(it))),
+                Some(it) => {
+                    let it = Arc::new(it);
+                    lock(&attempt.lane.receipts).insert(index, it.clone());
+                    Some((Place::of_batch(lane.sector, lane.place(batch)), it))
+                }
                 None => {
                     let sent = lock(&attempt.lane.sent).clone();
                     Box::pin(find_sealed(&self.network, &self.reader, lane, &sent, batch)).await

@@ -62,8 +62,9 @@ pub(crate) enum Treasury {
         signer: Signer,
     },
     /// Close a stranded lane whose nodes disagree, after too many verifiers have lost their journals.
-    /// It keeps the batches that two nodes hold, or that one shows a lock certificate for. A node that
-    /// is down may have the only evidence of a receipt, so start it first.
+    /// It keeps the batches that two nodes hold, that one shows a lock certificate for, or that the
+    /// sector's gateway shows a receipt for. A node that is down may have the only evidence of a
+    /// receipt if that gateway has restarted, so start the node first.
     CloseLane {
         /// The sector that its nodes' logs call stranded.
         sector: u64,

@@ -230,6 +230,7 @@ impl Ledger {
     pub(super) fn close_lane(&mut self, sector: SectorId) {
         let Some(lane) = self.tables.lanes.remove(sector) else { return };
         self.tables.lanes_opened.remove(sector);
+        self.tables.receipted.remove(sector);
         self.refund_lane(&lane);
         if lane.chain.batches == 0 {
             for (seat, node) in self.tables.sectors[sector].seats.into_iter().zip(&lane.terms.nodes)

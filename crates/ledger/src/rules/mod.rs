@@ -158,6 +158,9 @@ impl Ledger {
             Action::ListLocked { batches, lock } => {
                 self.list_stored(author, lock.statement.lane, &batches, Some(&lock))
             }
+            Action::ListReceipted { lane, batches, receipt } => {
+                self.list_receipted(author, lane, &batches, &receipt)
+            }
             Action::CloseStranded(sector) => self.close_stranded(author, sector),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),

@@ -5,14 +5,18 @@
 //! receipt was synced and opened by all three nodes. So the lane keeps what they all list, and
 //! whatever one shows a lock certificate for. It closes unless any of them may have opened more. The
 //! ledger cannot tell who is right in that case, and leaves it to the treasury.
+//!
+//! The only honest node may be away, so the owner lists its batches too, up to its last receipt. A
+//! receipt covers one batch, and those before it rest on the owner's word. So the treasury's close
+//! keeps them, but otherwise they only hold the lane open.
 
 use std::ops::Range;
 
 use proof::Commitment;
 use protocol::calls::report::Standing;
 use protocol::{
-    Certified, LaneBatch, LaneId, Locked, MAX_BATCHES_AHEAD, Peer, PublicKey, REPLICAS, Rejection,
-    SectorId, StoredBatch,
+    Certified, Contents, LaneBatch, LaneId, Locked, MAX_BATCHES_AHEAD, Peer, PublicKey, REPLICAS,
+    Rejection, Saved, SectorId, StoredBatch,
 };
 
 use super::require;
@@ -23,6 +27,14 @@ use crate::{Lane, Ledger};
 const FEWEST_LISTS: usize = 2;
 /// Stands for the commitment of a node that did not list a batch.
 const NO_COPY: Commitment = Commitment([0; 32]);
+
+/// How many nodes must list a batch that none has locked.
+#[derive(Clone, Copy)]
+struct Needed {
+    lists: usize,
+    /// If its owner has listed it.
+    if_receipted: usize,
+}
 
 impl Ledger {
     /// Whether a handover must wait, because some lane has yet to get this committee's tips.
@@ -117,6 +129,41 @@ impl Ledger {
             .then_some(covered)
     }
 
+    pub(super) fn check_owners_list(
+        &self,
+        author: PublicKey,
+        id: LaneId,
+        batches: &[LaneBatch],
+    ) -> Result<(), Rejection> {
+        let lane = self.lane(id).filter(|it| it.stranded.is_some()).ok_or(Rejection::NotFound)?;
+        require(lane.terms.owner == author, Rejection::Unauthorised)?;
+        require(batches.len() <= MAX_BATCHES_AHEAD as usize, Rejection::Malformed)?;
+        require(!self.tables.receipted.contains(id.sector), Rejection::Busy)
+    }
+
+    /// A list that its receipt does not bear out stands as an empty one, so each lane costs one check.
+    pub(super) fn list_receipted(
+        &mut self,
+        author: PublicKey,
+        id: LaneId,
+        batches: &[LaneBatch],
+        receipt: &Certified<Saved>,
+    ) -> Result<(), Rejection> {
+        self.check_owners_list(author, id, batches)?;
+        let (known, layout) = (self.tables.lanes[id.sector].chain, self.layout());
+        let new = &batches[batches.partition_point(|it| it.batch.first_page < known.end_page)..];
+        let is_receipted = |last: &LaneBatch| {
+            let Certified { statement: saved, signature } = receipt;
+            (saved.sector, saved.contents) == (id.sector, Contents::Batch(id.place(last.batch)))
+                && saved.replicas.map(|it| it.commitment) == last.commitments
+                && self.is_certified(saved, signature)
+        };
+        let follows = new.iter().try_fold(known, |chain, it| chain.then(id, &layout, it)).is_some();
+        let stands = follows && new.last().is_some_and(is_receipted);
+        self.tables.receipted.insert(id.sector, if stands { new } else { &[] }.into());
+        Ok(())
+    }
+
     /// Nodes that are up have listed their batches long before a window is over.
     pub(super) fn close_stranded(
         &mut self,
@@ -130,7 +177,7 @@ impl Ledger {
         // Two nodes that lie must not be able to get ahead of the third.
         let enough = if self.has_rules_11() { REPLICAS } else { FEWEST_LISTS };
         require(has_waited || stranded.lists().count() >= enough, Rejection::Busy)?;
-        self.take_listed(lane.terms.id, &stranded, FEWEST_LISTS);
+        self.take_listed(lane.terms.id, &stranded, Needed { lists: FEWEST_LISTS, if_receipted: 0 });
         self.close_lane(sector);
         Ok(())
     }
@@ -140,21 +187,29 @@ impl Ledger {
         if self.awaited_nodes(id).any(|(seat, _)| stranded.lists[seat].is_none()) {
             return;
         }
-        self.take_listed(id, &stranded, stranded.lists().count().max(FEWEST_LISTS));
+        let lists = stranded.lists().count().max(FEWEST_LISTS);
+        self.take_listed(id, &stranded, Needed { lists, if_receipted: lists });
         let chain = self.tables.lanes[id.sector].chain;
         let is_settled = |it: &ListedBatch| {
             it.reached == Reached::Unopened || it.batch.first_page < chain.end_page
         };
-        if chain.is_last || stranded.lists().flatten().all(is_settled) {
+        let has_receipted =
+            self.receipted(id).iter().all(|it| it.batch.first_page < chain.end_page);
+        if chain.is_last || has_receipted && stranded.lists().flatten().all(is_settled) {
             self.close_lane(id.sector);
         }
     }
 
-    /// Extends the lane for as long as so many nodes list the same next batch, or one has it locked.
-    fn take_listed(&mut self, id: LaneId, stranded: &Stranded, nodes: usize) {
+    fn receipted(&self, id: LaneId) -> &[LaneBatch] {
+        self.tables.receipted.get(id.sector).map_or(&[], |list| list)
+    }
+
+    /// Extends the lane for as long as enough nodes list the same next batch, or one has it locked.
+    fn take_listed(&mut self, id: LaneId, stranded: &Stranded, needed: Needed) {
         let (mut chain, mut new) = (self.tables.lanes[id.sector].chain, Vec::new());
-        let layout = self.layout();
-        while let Some(next) = stranded.agreed_at(chain.end_page, nodes, layout.shared_pages())
+        let (layout, receipted) = (self.layout(), self.receipted(id));
+        while let Some(next) =
+            stranded.agreed_at(chain.end_page, receipted, needed, layout.shared_pages())
             && let Some(longer) = chain.then(id, &layout, &next)
         {
             chain = longer;
@@ -171,20 +226,36 @@ impl Stranded {
         self.lists.iter().filter_map(Option::as_deref)
     }
 
-    fn agreed_at(&self, page: u32, nodes: usize, shared_pages: u32) -> Option<LaneBatch> {
+    /// A lock certificate goes first, then all three nodes, then the owner, and then fewer nodes.
+    fn agreed_at(
+        &self,
+        page: u32,
+        receipted: &[LaneBatch],
+        needed: Needed,
+        shared_pages: u32,
+    ) -> Option<LaneBatch> {
         let listed = self
             .lists
             .each_ref()
             .map(|list| list.as_deref()?.iter().find(|it| it.batch.first_page == page));
         let copies = |batch| listed.map(|it| it.filter(|it| it.batch == batch));
-        let is_locked = |it: &&ListedBatch| it.reached == Reached::Locked;
-        let is_agreed = |it: &&ListedBatch| copies(it.batch).iter().flatten().count() >= nodes;
+        let count = |batch| copies(batch).iter().flatten().count();
         let all = || listed.into_iter().flatten();
-        let batch = all().find(is_locked).or_else(|| all().find(is_agreed))?.batch;
+        let locked = all().find(|it| it.reached == Reached::Locked).map(|it| it.batch);
+        let listed_by = |nodes| all().map(|it| it.batch).find(|&it| count(it) >= nodes);
+        let owners = receipted.iter().find(|it| it.batch.first_page == page);
+        let batch = locked.or_else(|| listed_by(REPLICAS)).or_else(|| match owners {
+            Some(owners) => Some(owners.batch).filter(|&it| count(it) >= needed.if_receipted),
+            None => listed_by(needed.lists),
+        })?;
+        let unlisted =
+            owners.filter(|it| it.batch == batch).map_or([NO_COPY; _], |it| it.commitments);
+        let commitment =
+            |seat: usize| copies(batch)[seat].map_or(unlisted[seat], |it| it.commitment);
         Some(LaneBatch {
             batch,
             is_last: batch.end_page() >= shared_pages,
-            commitments: copies(batch).map(|it| it.map_or(NO_COPY, |it| it.commitment)),
+            commitments: std::array::from_fn(commitment),
         })
     }
 }

@@ -79,6 +79,9 @@ impl Ledger {
             Action::ListLocked { batches, lock } => {
                 self.check_list(author, lock.statement.lane, batches).is_ok()
             }
+            Action::ListReceipted { lane, batches, .. } => {
+                self.check_owners_list(author, *lane, batches).is_ok()
+            }
             Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
             Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
             Action::CommitSeals(commits) => self.has_new_seal(author, commits),

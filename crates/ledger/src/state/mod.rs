@@ -27,8 +27,8 @@ use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    Committee, Credits, Effect, FOUNDING_RULES, Genesis, NodeId, Profile, PublicKey, Rejection,
-    Release, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, FOUNDING_RULES, Genesis, LaneBatch, NodeId, Profile, PublicKey,
+    Rejection, Release, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -301,6 +301,8 @@ tables! {
     101 kept_for_proof: SectorId => (),
     /// The outage that the open window has forgiven, if any.
     102 outages: Window => Outage,
+    /// What the owner of a stranded lane has listed beyond the ledger's batches, up to its last receipt.
+    103 receipted: SectorId => Arc<[LaneBatch]>,
 }
 
 impl Ledger {

@@ -51,6 +51,13 @@ fn lock_of(world: &World, lane: LaneId, count: u32) -> Box<Certified<Locked>> {
     Certified { statement, signature }.into()
 }
 
+/// The owner's list of a lane's first so many single pages, with the receipt of the last.
+fn receipted(world: &World, lane: LaneId, count: u32) -> (Vec<LaneBatch>, Box<Certified<Saved>>) {
+    let batches = ahead(world, lane, count).batches;
+    let statement = world.ledger.lane(lane).unwrap().terms.saved(batches.last().unwrap());
+    (batches, Certified { signature: world.network_signature(&statement), statement }.into())
+}
+
 #[test]
 fn it_closes_on_what_all_three_nodes_hold_unless_one_may_have_opened_more() {
     let cases = [
@@ -185,14 +192,92 @@ fn one_node_gets_no_batch_kept_that_its_certificate_does_not_cover() {
 }
 
 #[test]
-#[should_panic(expected = "batches that may have receipts were dropped")]
 fn a_lane_keeps_what_its_only_honest_node_has_opened_however_long_that_is_away() {
     let (mut world, lane) = stranded_lane(3);
     let honest = world.holders(lane.sector)[2];
     let (batches, lock) = (stored(lane, honest, (2, 2)), lock_of(&world, lane, 2));
     (0..2).for_each(|seat| list(&mut world, lane, seat, (0, 0)));
+    let (listed, receipt) = receipted(&world, lane, 2);
+    world.must(&payer(), Action::ListReceipted { lane, batches: listed, receipt });
     world.slots(WINDOW_SLOTS);
     _ = world.send(&treasury(), Action::CloseStranded(lane.sector));
     _ = world.send(&key("node", honest), Action::ListLocked { batches, lock });
     assert_eq!(kept(&world, lane), Some(2), "batches that may have receipts were dropped");
+}
+
+#[test]
+fn two_nodes_cannot_close_a_lane_on_other_batches_than_its_owner_has_a_receipt_for() {
+    for invented in [0, 2] {
+        let (mut world, lane) = stranded_lane(3);
+        let [liars @ .., honest] = world.holders(lane.sector);
+        let (batches, receipt) = receipted(&world, lane, 2);
+        let list = Action::ListReceipted { lane, batches: batches.clone(), receipt };
+        world.rejects(&key("node", honest), list.clone(), Rejection::Unauthorised);
+        world.must(&payer(), list.clone());
+        world.rejects(&payer(), list, Rejection::Busy);
+        for liar in liars {
+            let mut batches = stored(lane, liar, (invented, 0));
+            batches.iter_mut().for_each(|it| it.batch.hash.0[0] ^= 1);
+            world.must(&key("node", liar), Action::ListStored { lane, batches });
+        }
+        world.conduct[honest as usize] = Conduct::Dead;
+        world.windows(2);
+        world.must(&treasury(), Action::Evict { node: key("node", honest).public() });
+        world.slots(1);
+        assert_eq!(kept(&world, lane), None);
+
+        world.must(&treasury(), Action::CloseStranded(lane.sector));
+        assert!(batches.iter().all(|it| world.ledger.keeps_batch(lane, it)));
+        world.ledger.assert_invariants();
+    }
+}
+
+#[test]
+fn an_owner_gets_no_batch_kept_without_a_receipt_or_against_its_nodes_evidence() {
+    type Trick = fn(&mut Vec<LaneBatch>, &mut Saved);
+    let tricks: [Trick; 4] = [
+        |batches, _| batches[1].batch.hash.0[0] ^= 1,
+        |batches, _| batches[1].commitments[2].0[0] ^= 1,
+        |batches, _| _ = batches.remove(0),
+        |_, saved| saved.ends.0 += 1,
+    ];
+    for trick in tricks {
+        let (mut world, lane) = stranded_lane(3);
+        let (mut batches, mut receipt) = receipted(&world, lane, 2);
+        trick(&mut batches, &mut receipt.statement);
+        world.must(&payer(), Action::ListReceipted { lane, batches, receipt });
+        (0..3).for_each(|seat| list(&mut world, lane, seat, (0, 0)));
+        assert_eq!(kept(&world, lane), Some(0));
+    }
+
+    for has_lock in [false, true] {
+        let (mut world, lane) = stranded_lane(3);
+        let (real, receipt) = receipted(&world, lane, 2);
+        let mut batches = real.clone();
+        batches[0].batch.hash.0[0] ^= 1;
+        world.must(&payer(), Action::ListReceipted { lane, batches, receipt });
+        if has_lock {
+            let node = world.holders(lane.sector)[0];
+            let (batches, lock) = (stored(lane, node, (2, 2)), lock_of(&world, lane, 2));
+            world.must(&key("node", node), Action::ListLocked { batches, lock });
+            world.slots(WINDOW_SLOTS);
+            world.must(&treasury(), Action::CloseStranded(lane.sector));
+        } else {
+            (0..3).for_each(|seat| list(&mut world, lane, seat, (2, 2)));
+        }
+        assert_eq!(world.ask(EndOfLane(lane)), LaneEnd::Kept(vec![real[0].batch, real[1].batch]));
+    }
+}
+
+#[test]
+fn under_rules_11_an_owner_s_list_is_junk() {
+    let (world, lane) = stranded_lane(3);
+    let (batches, receipt) = receipted(&world, lane, 1);
+    let mut world = World::starting(|genesis| ledger::Ledger::under(11, genesis), profile(), 3, 3);
+    let list = world.sign(&payer(), Action::ListReceipted { lane, batches, receipt });
+    assert_eq!(world.ledger.screen(&list), Err(Rejection::Malformed));
+    let mut unaware = world.clone();
+    world.block(&[list]);
+    unaware.block(&[]);
+    assert!(world.ledger.changed_pages(None).eq(unaware.ledger.changed_pages(None)));
 }
