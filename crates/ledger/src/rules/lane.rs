@@ -20,6 +20,12 @@ use super::require;
 use crate::state::{Journal, PadUsage, Seat};
 use crate::{Lane, Ledger};
 
+/// A verifier may replace its journal so often, a window apart, before each wait is twice the last.
+const PROMPT_JOURNALS: u32 = 4;
+/// One replacement is forgotten in so many windows, so in the long run a liar has one a day on
+/// `production`. That also keeps the wait to 64 windows at most.
+const FORGET_JOURNAL_WINDOWS: u32 = 48;
+
 impl Ledger {
     pub(super) fn open_lane(
         &mut self,
@@ -208,15 +214,28 @@ impl Ledger {
         if !self.wants_journal(seat, id, replaces) {
             return;
         }
+        let verifier = self.committee().verifiers[seat].peer.key;
         let mut replaceable_from = self.head.tick;
         if replaces.is_some() {
-            replaceable_from = replaceable_from.after(self.profile().window_slots);
+            replaceable_from = replaceable_from.after(self.count_lost_journal(verifier));
             for sector in self.tables.lanes.keys().collect::<Vec<_>>() {
                 self.freeze_lane(sector).excluded.insert(seat);
             }
         }
-        let verifier = self.committee().verifiers[seat].peer.key;
         self.tables.journals.insert(verifier, Journal { id, replaceable_from });
+    }
+
+    /// Returns for how many ticks the verifier must keep its new one.
+    fn count_lost_journal(&mut self, verifier: PublicKey) -> u32 {
+        let (now, window_slots) = (self.head.tick, self.profile().window_slots);
+        if !self.has_rules_12() {
+            return window_slots;
+        }
+        let (count, last) = self.tables.lost_journals.get(verifier).copied().unwrap_or((0, now));
+        let forgotten = (now.0 - last.0) / u64::from(FORGET_JOURNAL_WINDOWS * window_slots);
+        let count = u64::from(count).saturating_sub(forgotten) as u32 + 1;
+        self.tables.lost_journals.insert(verifier, (count, now));
+        window_slots << count.saturating_sub(PROMPT_JOURNALS)
     }
 
     fn close_lane_if_final(&mut self, sector: SectorId) {

@@ -303,6 +303,8 @@ tables! {
     102 outages: Window => Outage,
     /// What the owner of a stranded lane has listed beyond the ledger's batches, up to its last receipt.
     103 receipted: SectorId => Arc<[LaneBatch]>,
+    /// By verifier: how often it has lately replaced its journal, and when it last did.
+    104 lost_journals: PublicKey => (u32, Tick),
 }
 
 impl Ledger {

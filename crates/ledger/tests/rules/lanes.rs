@@ -249,6 +249,27 @@ fn a_verifier_that_has_lost_its_journal_gives_no_tip_in_older_lanes() {
     assert_eq!(world.ledger.journal_of(key("verifier", 0).public()), Some(3));
 }
 
+#[test]
+fn a_verifier_that_keeps_losing_its_journal_waits_longer_each_time_until_that_is_forgotten() {
+    let mut world = World::new(3, 3);
+    let mut id = 0;
+    world.vote(0, Vote::Journal { id, replaces: None });
+    let mut windows_until_replaced = |world: &mut World| {
+        id += 1;
+        let is_replaced = |_: &u32| {
+            world.vote(0, Vote::Journal { id, replaces: Some(id - 1) });
+            let is_replaced = world.ledger.journal_of(key("verifier", 0).public()) == Some(id);
+            world.windows((!is_replaced).into());
+            is_replaced
+        };
+        (0..100).find(is_replaced).unwrap()
+    };
+    let waits = [(); 12].map(|()| windows_until_replaced(&mut world));
+    assert_eq!(waits, [0, 1, 1, 1, 1, 2, 4, 8, 16, 32, 64, 64]);
+    world.windows(7 * 48);
+    assert_eq!([(); 3].map(|()| windows_until_replaced(&mut world)), [0, 1, 2]);
+}
+
 /// See `journal/bug-liar-freezes-every-lane.md`.
 #[test]
 #[should_panic(expected = "one verifier has frozen the lane")]
