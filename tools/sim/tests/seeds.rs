@@ -21,6 +21,7 @@ fn the_first_seeds_keep_every_promise_while_links_to_the_nodes_come_and_go() {
         reached.extend(outcome.reached);
     }
     assert!(reached.contains("pay lost to an outage"), "{reached:?}");
+    assert!(reached.contains("a forgiven outage"), "{reached:?}");
 }
 
 #[test]

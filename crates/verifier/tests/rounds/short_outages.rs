@@ -79,11 +79,10 @@ fn a_first_challenge_that_no_roll_call_bears_out_blames_not_even_a_node_that_was
     assert_eq!(world.judgement(0, round), Ok(vec![(NodeId(0), Miss::Unheard)]));
 }
 
-/// The next test is the same to the verifiers. See `journal/checking-the-limits.md`.
+/// The next test is the same to the verifiers. The ledger forgives one such outage in each window.
 #[test]
-#[should_panic(expected = "honest nodes lose their pass")]
-fn an_outage_that_spares_the_links_between_verifiers_costs_no_node_its_pass() {
-    assert!(misses_around(-200..1500, false).is_empty(), "honest nodes lose their pass");
+fn an_outage_that_spares_the_links_between_verifiers_leaves_nodes_only_unheard() {
+    assert_no_strike(-200..1500, false);
 }
 
 #[test]

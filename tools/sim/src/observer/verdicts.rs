@@ -49,6 +49,8 @@ pub(super) struct Verdicts {
     must_fail: BTreeSet<(Window, NodeId)>,
     /// The slots in which each node was asked for a part of its roster, and for which replicas.
     asked: BTreeMap<(Window, NodeId), BTreeMap<RoundId, Vec<ReplicaId>>>,
+    /// Every slot of each window. A node that has only fresh bytes is asked for no part in them.
+    held: BTreeMap<Window, BTreeSet<RoundId>>,
     /// The slots in which each node stayed silent because it lacked a leaf.
     hidden: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
     /// The rounds that an honest verifier sat out for a reason that no node can bring about.
@@ -79,6 +81,7 @@ impl Verdicts {
             outages: BTreeMap::new(),
             must_fail,
             asked,
+            held: BTreeMap::new(),
             hidden: BTreeMap::new(),
             disturbed: BTreeSet::new(),
             reports,
@@ -140,6 +143,7 @@ impl Verdicts {
             }
         }
         let in_window = (ledger.time().window, node);
+        self.held.entry(in_window.0).or_default().extend(is_slot.then_some(round));
         let conduct = plan.conduct[node.0 as usize];
         let is_blameless = is_timely || replies.get(&node) == Some(&Came::CutOff);
         if is_slot && (conduct != Conduct::Honest || !is_blameless) {
@@ -272,6 +276,27 @@ impl Verdicts {
         }
     }
 
+    /// Whether the node hid no miss in this window, or hid them all in one outage and answered a whole
+    /// further window's slots, beyond those that it could choose.
+    fn has_made_up_hidden_misses(&self, ledger: &Ledger, window: Window, node: NodeId) -> bool {
+        let hidden = self.hidden.get(&(window, node)).map(|rounds| rounds - &self.disturbed);
+        let hidden = hidden.unwrap_or_default();
+        let (Some(first), Some(last)) = (hidden.first(), hidden.last()) else { return true };
+        let is_answered = |round: &&RoundId| {
+            let reports = self.reports.get(round).map_or(&[][..], Vec::as_slice);
+            let in_touch = reports.iter().filter(|misses| !Miss::suspects_outage(misses));
+            let was_right = |misses: &Vec<_>| {
+                miss_of(node, misses).is_none_or(|miss| *miss == Miss::Excused(Vec::new()))
+            };
+            in_touch.count() >= ledger.committee().one_honest() && reports.iter().any(was_right)
+        };
+        let answered = || self.held[&window].iter().filter(is_answered);
+        let between = answered().filter(|round| (first..last).contains(round)).count() as u32;
+        let after = answered().filter(|&round| round > first).count() as u32;
+        let (profile, chosen) = (ledger.profile(), ledger.profile().slots_chosen_in_an_outage());
+        between <= chosen && after >= profile.window_slots + chosen
+    }
+
     fn gave_cause(&self, window: Window, node: NodeId) -> bool {
         self.fell_short.contains(&(window, node)) || self.unserving.contains(&node)
     }
@@ -360,9 +385,10 @@ impl Verdicts {
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
         let got_away = passed && !self.has_earned(ledger, window, node);
         outcome.require(!got_away, Promise::NoSecondChance, how);
-        let hidden = self.hidden.get(&(window, node));
-        let hid_a_miss = hidden.is_some_and(|rounds| !rounds.is_subset(&self.disturbed));
-        outcome.require(!passed || !hid_a_miss, Promise::NoSecondChance, how);
+        let has_paid_for_hiding = self.has_made_up_hidden_misses(ledger, window, node);
+        outcome.require(!passed || has_paid_for_hiding, Promise::NoSecondChance, how);
+        let was_cut_off = self.outages.get(&(window, node)).is_some_and(|asked| !asked.is_empty());
+        outcome.note(passed && was_cut_off, "a forgiven outage");
         outcome.note(faulty_replicas > 0, "a faulty verdict");
         outcome.note(passed && window < self.window_opened.window, "a debt made up");
     }
