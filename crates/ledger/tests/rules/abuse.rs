@@ -42,7 +42,8 @@ fn losing_all_three_replicas_costs_each_node_its_collateral() {
     let sector = world.open_for(1);
     world.grow(sector, 2);
     (0..3).for_each(|number| give_up(&mut world, sector, number));
-    world.windows(world.sector(sector).ends.0 + 1);
+    world.conduct.fill(Conduct::Lacks(sector));
+    world.windows(world.sector(sector).ends.0 + 1 + profile().redeem_windows);
     assert_eq!(world.ledger.answer(&Locate(sector)), Some(None));
     let forfeit = profile().prices.segment_collateral.times(2u32);
     assert_eq!([0, 1, 2].map(|node| world.node(node).collateral), [STAKE - forfeit; 3]);

@@ -200,7 +200,8 @@ fn a_node_that_keeps_verifiers_waiting_gets_back_only_what_it_delivers() {
         assert_eq!(status.collateral, STAKE - stake().times(copies));
     };
     let mut until_the_term_ends = world.clone();
-    (0..TERM).for_each(|_| redeem_slowly(&mut until_the_term_ends, Finding::Undelivered));
+    // The term ends after 16 of these windows, and its sectors are kept for 10 more.
+    (0..TERM + 2).for_each(|_| redeem_slowly(&mut until_the_term_ends, Finding::Undelivered));
     assert_has_lost_all(&until_the_term_ends);
 
     let mut until_it_goes_away = world;
@@ -599,7 +600,7 @@ fn a_term_that_ends_first_leaves_only_the_fee_unless_the_owner_has_lost_data() {
         if is_lost {
             world.conduct.fill(Conduct::Lacks(sector));
         }
-        world.windows(4);
+        world.windows(4 + if is_lost { profile().redeem_windows } else { 0 });
         let (status, lost) = (world.node(node), if is_lost { stake() } else { fee() });
         assert_eq!(world.status().sectors, 0);
         assert_eq!((status.collateral, status.suspended), (STAKE - lost, Credits::ZERO));
