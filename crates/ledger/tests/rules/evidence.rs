@@ -3,6 +3,7 @@
 use protocol::calls::report::CustodyOf;
 use protocol::*;
 
+use crate::outages::use_up_the_forgiven_outage;
 use crate::world::*;
 
 /// Three nodes that have proved one sector for two windows.
@@ -75,9 +76,10 @@ fn after_an_outage_evidence_is_stale_until_every_replica_has_been_swept() {
 }
 
 #[test]
-fn a_node_that_goes_unheard_once_in_every_window_goes_stale_while_its_replica_still_passes() {
+fn a_node_that_goes_unheard_twice_in_every_window_goes_stale_while_its_replica_still_passes() {
     let (mut world, sector) = proving();
     for _ in 0..8 {
+        use_up_the_forgiven_outage(&mut world);
         world.report(world.next_slot(), Some(vec![(NodeId(1), Miss::Unheard)]));
         world.windows(1);
     }

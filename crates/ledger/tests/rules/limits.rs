@@ -5,6 +5,7 @@ use protocol::calls::faults::Faults;
 use protocol::calls::report::VerdictsOf;
 use protocol::*;
 
+use crate::outages::use_up_the_forgiven_outage;
 use crate::tail_world::{WINDOW_SLOTS, batch_at};
 use crate::world::*;
 
@@ -40,10 +41,10 @@ fn passes(world: &World, node: u32, from: u32) -> Vec<bool> {
 }
 
 #[test]
-fn an_outage_costs_one_windows_pay_and_nothing_else_and_only_if_at_most_f_verifiers_hear_the_node()
-{
+fn a_second_outage_costs_only_one_windows_pay_and_only_if_at_most_f_verifiers_hear_the_node() {
     let after_an_outage_of = |verifiers| {
         let (mut world, sector) = with_a_sector();
+        use_up_the_forgiven_outage(&mut world);
         (0..20).for_each(|_| slot_with(&mut world, verifiers, all_unheard()));
         let holders = world.holders(sector);
         while world.ledger.time().window < Window(10) {
@@ -61,13 +62,18 @@ fn an_outage_costs_one_windows_pay_and_nothing_else_and_only_if_at_most_f_verifi
 }
 
 #[test]
-fn a_gang_that_hides_a_hole_fails_each_window_that_draws_it_but_is_not_repaired_or_charged() {
+fn a_gang_that_hides_a_hole_fails_each_window_that_draws_it_after_one_outage_but_is_not_repaired_or_charged()
+ {
     let (mut world, sector) = with_a_sector();
     world.conduct[0] = Conduct::DropsLeaves(10);
     let mut expected = vec![true; 19];
+    // By window: how many slots have counted since the gang first fell silent.
+    let mut counted = [None; 19];
     while let window @ ..20 = world.ledger.time().window.0 {
         let is_hit = !world.misses(world.next_slot()).is_empty();
-        expected[window as usize - 1] &= !is_hit;
+        let counted = &mut counted[window as usize - 1];
+        expected[window as usize - 1] &= !is_hit || *counted < Some(profile().slots_ahead());
+        *counted = if is_hit { counted.or(Some(0)) } else { counted.map(|it| it + 1) };
         slot_with(&mut world, if is_hit { 4 } else { 0 }, all_unheard());
         world.commit_repairs();
         world.pass_checks();

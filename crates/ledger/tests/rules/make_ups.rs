@@ -7,6 +7,7 @@ use protocol::calls::faults::FaultsOf;
 use protocol::calls::report::{HistoryOf, RecentWindows, VerdictsOf};
 use protocol::*;
 
+use crate::outages::use_up_the_forgiven_outage;
 use crate::world::*;
 
 type Misses = Option<Vec<(NodeId, Miss)>>;
@@ -229,13 +230,15 @@ fn outage(world: &mut World, nodes: std::ops::Range<u32>) {
 }
 
 #[test]
-fn a_node_that_went_unheard_neither_passes_nor_is_paid_for_what_it_was_asked() {
+fn a_node_that_went_unheard_again_neither_passes_nor_is_paid_for_what_it_was_asked() {
     let (mut world, _) = proving();
+    use_up_the_forgiven_outage(&mut world);
     let funds = world.balance(&payer());
     let asked: BTreeSet<_> = targets(&world)[1].iter().map(|(replica, _)| *replica).collect();
     let asked = asked.len() as u32;
     outage(&mut world, 1..2);
-    (1..PARTS).for_each(|_| world.slot());
+    let left = 2 * PARTS + profile().slots_chosen_in_an_outage() - profile().slots_ahead();
+    (1..left).for_each(|_| world.slot());
     assert_eq!(world.ledger.time().window, Window(1), "the slot is drawn again");
 
     world.windows(1);
@@ -249,6 +252,7 @@ fn outages_in_every_window_cost_no_collateral_and_start_no_repair() {
     let (mut world, _) = proving();
     world.add_node(3, 3);
     for _ in 0..20 {
+        use_up_the_forgiven_outage(&mut world);
         (0..5 * PARTS).for_each(|_| outage(&mut world, 0..4));
         let status = world.status();
         assert_eq!((status.under_replicated, status.repairs), Default::default());
@@ -265,10 +269,17 @@ fn outages_in_every_window_cost_no_collateral_and_start_no_repair() {
 fn going_unheard_first_does_not_spare_a_node_the_strike_for_a_later_miss() {
     let (mut world, _) = proving();
     world.add_node(3, 3);
-    world.conduct[1] = Conduct::Dead;
     for _ in 0..profile().repair_after {
+        world.conduct[1] = Conduct::Honest;
+        use_up_the_forgiven_outage(&mut world);
         (0..5 * PARTS).for_each(|_| outage(&mut world, 0..4));
-        world.windows_with_repair(1);
+        world.conduct[1] = Conduct::Dead;
+        let window = world.ledger.time().window;
+        while world.ledger.time().window == window {
+            world.slot();
+            world.commit_repairs();
+            world.pass_checks();
+        }
     }
     assert_eq!(verdicts(&world)[1], (false, SECTORS as u32));
     assert!(world.status().repairs.done > 0);
@@ -277,6 +288,7 @@ fn going_unheard_first_does_not_spare_a_node_the_strike_for_a_later_miss() {
 #[test]
 fn a_node_cannot_escape_by_owning_up_to_one_verifier_and_being_unheard_by_another() {
     let (mut world, _) = proving();
+    use_up_the_forgiven_outage(&mut world);
     let about_node_1 = |miss| Some(vec![(NodeId(1), miss)]);
     let reports = [Miss::Openings(vec![0]), Miss::Unheard].map(about_node_1);
     let [owned_up, unheard] = reports;
@@ -288,6 +300,7 @@ fn a_node_cannot_escape_by_owning_up_to_one_verifier_and_being_unheard_by_anothe
 #[test]
 fn being_unheard_by_one_verifier_or_heard_by_two_costs_a_node_nothing() {
     let (mut world, _) = proving();
+    use_up_the_forgiven_outage(&mut world);
     let unheard = || Some(vec![(NodeId(1), Miss::Unheard)]);
     hear(&mut world, &[(0, unheard()), (1, None), (2, None)]);
     hear(&mut world, &[(0, unheard()), (1, unheard()), (2, Some(vec![])), (3, Some(vec![]))]);
@@ -298,6 +311,7 @@ fn being_unheard_by_one_verifier_or_heard_by_two_costs_a_node_nothing() {
 #[test]
 fn a_debtor_cannot_put_off_the_verdicts_that_it_owes_by_going_unheard() {
     let (mut world, _) = in_debt();
+    use_up_the_forgiven_outage(&mut world);
     world.conduct[1] = Conduct::Honest;
     outage(&mut world, 0..3);
     world.windows(1);
