@@ -215,6 +215,11 @@ async fn cutting_all_verifiers_off_from_all_nodes_costs_no_data_and_no_collatera
     let after = rig.status().await;
     assert_eq!(stakes(&after), stakes(&before));
     assert_eq!((after.under_replicated, after.repairs), (0, before.repairs));
+    assert_eq!(
+        rig.verdicts().await.iter().find(|it| !it.passed),
+        None,
+        "an honest node has failed"
+    );
     wait_until_disks_match_the_ledger(&rig).await;
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
     rig.save("after", &bytes).await;
