@@ -19,4 +19,22 @@ After any start, a verifier gives no tip in a lane that was unclosed until it ha
 
 **The cost.** If all three nodes of a lane have been away since more than f verifiers started, any handover waits until one returns or all are evicted, and its owner [starts without it](bug-absent-lane-stops-uploads.md).
 
-**What remains.** If every node that answers has lost its marks too, or lies, nothing in reach shows the rollback. `a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lost_its_marks` is expected to fail.
+## A node that had lost its marks
+
+Any reply counted, so a node with no marks or an empty disk could let the lane close without the batch.
+
+The verifier now also asks each node for the lane's certificates, which `KeepReceipt` has synced beside the batches. A certificate names all three commitments, so with the lock certificate it makes an `Advance`. The verifier withholds its tip until the ledger or its own journal has every receipt that was shown.
+An empty reply counts only if the node knows that its disk is whole. For that it keeps one number among its certificates: the first sector that it had not been listed for when the disk was new. Otherwise all three nodes must reply.
+
+| rejected | why |
+|---|---|
+| A file for each lane, with a record for each batch | It would add a sync to every receipt, and repeat what the certificates hold. A receipt in five trips would need it, since it has no certificate in time, and could fill the same reply from it |
+| Recall a lock certificate that has no receipt | Nobody need ever tip that batch. A verifier that never locked it would wait for ever |
+| Put the recalled batch in the tip | The journal would need a new kind of record, or a restart would forget it. The ledger remembers an advance |
+| Always wait for all three nodes | After a power cut, every dead node would hold up lanes |
+
+The tests are `a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lost_its_marks`, `nor_does_a_lane_close_on_the_word_of_a_node_that_has_lost_its_disk` and `an_unused_lane_closes_after_a_reboot_although_one_of_its_nodes_stays_away`.
+
+**The cost.** A node cannot speak alone for the sectors that it had at its upgrade, nor while it has a batch in quarantine. If an earlier batch has no certificate on the node, the verifier cannot make the advance. The lane then waits for a verifier that remembers it, or for marks that strand it.
+
+**What remains.** A node that answers alone is believed if it lies, or if its whole disk was put back to before the batch.

@@ -99,6 +99,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Open>,
     call::<ShowLock>,
     call::<KeepReceipt>,
+    call::<RecallLane>,
     question::<TermsOf>,
     question::<EndOfLane>,
     question::<StrandedAt>,

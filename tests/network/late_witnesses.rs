@@ -106,17 +106,50 @@ async fn such_a_lane_closes_once_its_nodes_are_evicted() {
     assert_eq!(payer.close_lane(terms.id).await, kept(&[]));
 }
 
-/// See `journal/bug-late-witness-of-a-lane.md`.
 #[tokio::test]
-#[should_panic(expected = "the word of a node with no marks has cost a receipt")]
 async fn a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lost_its_marks() {
     let (rig, payer, terms, batch) = forgotten_receipt().await;
     let node = rig.process(&terms.nodes[0].peer.key);
     fs::remove_file(node.data_dir.join("log-mark.json")).unwrap();
     node.restart().await;
-    if let Ok(end) = payer.network.ask(&EndOfLane(terms.id), PATIENCE).await {
-        assert_eq!(end, kept(&[&batch]), "the word of a node with no marks has cost a receipt");
-    }
+    let end = payer.close_lane(terms.id).await;
+    assert_eq!(end, kept(&[&batch]), "the word of a node with no marks has cost a receipt");
+}
+
+#[tokio::test]
+async fn nor_does_a_lane_close_on_the_word_of_a_node_that_has_lost_its_disk() {
+    let (rig, payer, terms, batch) = forgotten_receipt().await;
+    let [emptied, sound, _] = terms.nodes.each_ref().map(|it| rig.process(&it.peer.key));
+    emptied.empty_data_dir();
+    emptied.restart().await;
+    let warnings = |it: &Process| it.log().matches("once one of the lane's nodes answers").count();
+    let (verifiers, before) =
+        (rig.verifiers(), Vec::from_iter(rig.verifiers().iter().map(warnings)));
+    let go_on_waiting = async || {
+        let end = payer.network.ask(&EndOfLane(terms.id), rig.profile().deadline()).await;
+        assert!(end.is_err(), "the word of a node with an empty disk has cost a receipt");
+        verifiers.iter().zip(&before).all(|(it, before)| warnings(it) > before + 1)
+    };
+    wait_for("the verifiers to go on waiting", go_on_waiting).await;
+    fs::remove_file(sound.data_dir.join("log-mark.json")).unwrap();
+    sound.restart().await;
+    assert_eq!(payer.close_lane(terms.id).await, kept(&[&batch]));
+}
+
+#[tokio::test]
+async fn an_unused_lane_closes_after_a_reboot_although_one_of_its_nodes_stays_away() {
+    let profile = Profile { window_slots: LONG_WINDOW_SLOTS, ..small_profile() };
+    let rig = Setup { profile, nodes: 4, ..Setup::default() }.start().await;
+    rig.gateways()[0].stop().await;
+    let (payer, verifiers) = (Payer::new(&rig).await, rig.verifiers());
+    let open = async || payer.open_lane(&payer.open().await?, 0).await.ok();
+    let terms = wait_for_some("a lane", open).await;
+    let mut all = Vec::from_iter(verifiers.into_iter().chain(rig.nodes()));
+    join_all(all.iter().map(Process::kill)).await;
+    reboot_verifiers(&rig);
+    all.retain(|it| it.id != terms.nodes[0].peer.key);
+    join_all(all.iter().map(Process::restart)).await;
+    assert_eq!(payer.close_lane(terms.id).await, kept(&[]));
 }
 
 #[tokio::test]

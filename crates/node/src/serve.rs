@@ -6,7 +6,7 @@ use std::time::Instant;
 use daemon::lock;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes, ListStandby};
-use protocol::calls::lanes::{ExpectLane, KeepReceipt, MaskBatch, ShowLock};
+use protocol::calls::lanes::{ExpectLane, KeepReceipt, MaskBatch, RecallLane, ShowLock};
 use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
@@ -55,6 +55,9 @@ impl Node {
             })
             .route::<KeepReceipt>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("keep_receipt", node.tails.clone().keep_receipt(caller, call))
+            })
+            .route_if::<RecallLane>(verifiers, |node: Arc<Self>, _, call| async move {
+                node.tails.recall_lane(call).await
             })
             .route::<FreePads>(|node: Arc<Self>, _, _| async move { node.tails.free_pads() })
             .route::<FreePadsBySeal>(|node: Arc<Self>, _, _| async move {

@@ -27,10 +27,10 @@ use crate::shared::Shared;
 
 const FILE: &str = "witnesses.json";
 /// How many nodes a starting verifier asks at once.
-const NODES_AT_ONCE: usize = 256;
+pub(crate) const NODES_AT_ONCE: usize = 256;
 /// How many of those that are silent it names.
 const NAMED_NODES: usize = 8;
-const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// A running gateway calls each verifier at least this often while it gets no answer.
 const GATEWAYS_CALL_WITHIN: Duration = Duration::from_secs(2);

@@ -154,7 +154,7 @@ async fn missing_witnesses(network: &Network) -> Vec<String> {
                 list(&nodes)
             ),
             Awaited::Lanes { lanes, sector, nodes } => format!(
-                "cannot close {} whose nodes are all silent: start one, or {RESUME}. Those of sector {sector} are {}",
+                "cannot close {} until more of their nodes answer: start them, or {RESUME}. Those of sector {sector} are {}",
                 count(lanes.into(), "lane"),
                 list(&nodes)
             ),

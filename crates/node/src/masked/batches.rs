@@ -8,6 +8,8 @@
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
+mod record;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -153,10 +155,10 @@ impl BatchStore {
             |marker: &&PathBuf| matches!(marker.with_extension("").try_exists(), Ok(false));
         markers.iter().filter(is_orphan).for_each(|marker| file::remove(marker));
         let kept: HashSet<_> = paths.iter().map(|path| self.certificate_path(path)).collect();
-        let certificates = file::list(&self.certificates)?.into_iter();
-        certificates
-            .filter(|path| !kept.contains(&path.with_extension("")))
-            .for_each(|path| file::remove(&path));
+        let mut orphans = file::list(&self.certificates)?;
+        orphans.retain(|path| !kept.contains(&path.with_extension("")));
+        self.spare_horizon_unless_batches_are_lost(&mut orphans);
+        orphans.iter().for_each(|path| file::remove(path));
         Ok(())
     }
 

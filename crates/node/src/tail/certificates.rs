@@ -15,10 +15,12 @@ use std::sync::Arc;
 use daemon::blocking;
 use futures::{StreamExt, stream};
 use net::Principal;
-use protocol::calls::lanes::KeepReceipt;
+use protocol::calls::lanes::{KeepReceipt, LaneRecord, RecallLane};
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::{ListCertified, ListHeaders};
-use protocol::{BatchHeader, Certified, Contents, LaneId, PublicKey, ReplicaId, Saved, Signed};
+use protocol::{
+    BatchHeader, Certified, Contents, LaneId, PublicKey, REPLICAS, ReplicaId, Saved, Signed,
+};
 use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
@@ -58,6 +60,40 @@ impl TailKeeper {
         });
         let (kept, has_marks) = tokio::join!(keep, self.network.keep_marks(&marks));
         kept.and(has_marks.then_some(()).ok_or(NodeError::Disk))
+    }
+
+    /// Tells a verifier that may have lost votes what has a receipt in a lane.
+    pub(crate) async fn recall_lane(
+        &self,
+        RecallLane { lane, from_page }: RecallLane,
+    ) -> LaneRecord {
+        // The certificates go with the masked pages, once the lane has closed and is sealed.
+        if (0..REPLICAS).any(|it| self.store.segment(lane.replica(it), lane.segment).is_some()) {
+            return LaneRecord::default();
+        }
+        let masked = self.masked.clone();
+        blocking(move || {
+            let batches = &masked.batches;
+            match batches.segments_of(lane.sector).iter().find(|it| it.1 == lane.segment) {
+                Some((copy, _)) => batches.lane_record(copy.id, lane.segment, from_page),
+                None => LaneRecord { is_whole: batches.has_all_of(lane.sector), ..<_>::default() },
+            }
+        })
+        .await
+    }
+
+    /// Gives a disk that is new, or has lost batches, a horizon from which it is whole again.
+    pub(super) async fn keep_horizon(self: Arc<Self>) {
+        let mut listings = self.listing.subscribe();
+        listings.mark_changed();
+        while listings.changed().await.is_ok() {
+            let Some(listing) = self.listing() else { continue };
+            let last = listing.segments.iter().map(|it| it.replica.sector).max();
+            let masked = self.masked.clone();
+            if let Err(error) = blocking(move || masked.batches.begin_horizon(last)).await {
+                tracing::debug!(%error, "cannot note from which sector on this disk is whole");
+            }
+        }
     }
 
     /// Fetches the certificate of each batch of a segment, once it is known to be saved.

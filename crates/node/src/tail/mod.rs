@@ -135,6 +135,7 @@ impl TailKeeper {
         let (commits, committed) = mpsc::channel(WAITING_PLACES);
         jobs.spawn("follow-tails", self.clone().follow_ledger());
         jobs.spawn("tails", self.clone().tend_segments(commits));
+        jobs.spawn("horizon", self.clone().keep_horizon());
         jobs.spawn("commit-seals", self.clone().send_commits(committed));
         jobs.spawn("measure", self.clone().measure());
         jobs.spawn("pads", self.clone().supply_pads());

@@ -7,6 +7,7 @@ mod owner;
 mod power_cut;
 mod precedence;
 mod reads;
+mod recall;
 mod rot;
 mod tails;
 mod upkeep;

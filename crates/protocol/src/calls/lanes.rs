@@ -2,7 +2,7 @@
 //! The fifth trip is the reply to [`super::tails::CertifyBatch`].
 
 use bytes::Bytes;
-use proof::{Batch, Opening};
+use proof::{Batch, Commitment, Opening};
 use serde::{Deserialize, Serialize};
 
 use super::node::{MAX_BULK_BYTES, NodeError};
@@ -10,8 +10,8 @@ use super::verifier::Endorsed;
 use super::witness::Marks;
 use super::{asks, call};
 use crate::{
-    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, Saved, Signed,
-    TrafficClass,
+    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, REPLICAS,
+    Saved, Signed, TrafficClass,
 };
 
 /// The owner announces a new lane to a node, which fetches its terms and dials the verifiers.
@@ -86,6 +86,30 @@ pub struct KeepReceipt {
 }
 
 call!(KeepReceipt, "node/keep-receipt/1" => Result<(), NodeError>);
+
+/// A verifier that may have lost votes asks one of a lane's nodes what has a receipt.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RecallLane {
+    /// The lane.
+    pub lane: LaneId,
+    /// Where the ledger's batches end.
+    pub from_page: u32,
+}
+
+call!(RecallLane, "node/recall-lane/1" => LaneRecord);
+
+/// What one node's disk has of a lane, beyond the ledger's batches.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct LaneRecord {
+    /// Whether the disk is known to have lost nothing of the lane, so that no later receipt exists.
+    pub is_whole: bool,
+    /// The certificate of the last batch that has one.
+    pub last: Option<Certified<Saved>>,
+    /// That batch's lock certificate.
+    pub lock: Option<Certified<Locked>>,
+    /// In order, the batches up to that one whose three commitments the node knows.
+    pub batches: Vec<(Batch, [Commitment; REPLICAS])>,
+}
 
 /// Why one verifier did not vote. None of these is the network's word.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -97,7 +97,7 @@ pub enum Awaited {
         lanes: u32,
         /// The sector of the first.
         sector: SectorId,
-        /// Its nodes, of which one must reply.
+        /// Its nodes, of which one must show a whole record, or all must reply.
         nodes: Vec<PublicKey>,
     },
 }

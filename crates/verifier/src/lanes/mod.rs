@@ -5,6 +5,7 @@
 
 mod checks;
 mod driver;
+mod inquiry;
 mod journal;
 mod lane;
 mod recall;
