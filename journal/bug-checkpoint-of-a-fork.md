@@ -18,9 +18,22 @@ Peers answer from their logs, and not from a confirmed state, which might need t
 
 The test is `a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_run_on_a_fork`. Fetching a checkpoint costs one more call, and opens the log f+1 more times.
 
-**What remains.** Peers cannot tell if they run release 0.2, or have deleted that block, or have passed a handover that began a new chain. Their checkpoint is then believed, since a verifier that was long away has no other way back. So all verifiers must still be stopped first, as the guide says.
-Both cases give the verifier the same answers, and refusing would strand every verifier that was away for longer than blocks are kept. `nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork` is expected to fail.
-It is also believed if an earlier build has already made it the local backup. Such a verifier needs its `data_dir` emptied, `secrets_dir/backup` removed, and its last backup restored if it has one.
+### Peers that had deleted that block
+
+Their checkpoint was believed. We had argued that a fork and a long absence give the verifier the same answers, and that refusing would strand every verifier that was away for longer than blocks are kept. But only the block's digest is needed, and that can be kept far longer.
+
+Each verifier now keeps eight bytes of every executed block's digest, for the last 33 million blocks and across handovers. Peers that cannot tell no longer count by themselves. They back the word of one that can, since they may have skipped that block in an absence of their own.
+If nobody can tell, the verifier waits and says what its operator can do. The test is `nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork`.
+
+| rejected | why |
+|---|---|
+| Only refuse | A verifier that was down across one backup would need its operator, who would learn to say yes |
+| Keep a digest for each checkpoint only | It misses a fork within the last 256 blocks, which is what a short rollback makes |
+| List each verifier's starts in the ledger | It changes the rules, and puts a vote before every start |
+
+The cost is one unsynced write for each block, which has not been timed, and up to 256 MiB. Fingerprints begin at the upgrade.
+
+**What remains.** One liar is believed if no other peer can tell. A fork's checkpoint is also believed if an earlier build has already made it the local backup. Such a verifier needs its `data_dir` emptied, `secrets_dir/backup` removed, and its last backup restored if it has one.
 
 ## A catalogue that ran on the fork
 

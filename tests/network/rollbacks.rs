@@ -358,9 +358,7 @@ async fn a_verifier_with_its_latest_secrets_takes_no_checkpoint_from_peers_that_
     assert_the_latest_secrets_refuse_the_fork(&rig).await;
 }
 
-/// See `journal/bug-checkpoint-of-a-fork.md`.
 #[tokio::test]
-#[should_panic(expected = "it has resumed from the fork's checkpoint")]
 async fn nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork() {
     let rig = three_nodes().start().await;
     let verifiers = rig.verifiers();
@@ -375,6 +373,25 @@ async fn nor_does_it_if_they_have_deleted_the_blocks_that_would_show_the_fork() 
     back_up(&rig).await;
     wait_until_first_blocks_are_gone(&rig).await;
     assert_the_latest_secrets_refuse_the_fork(&rig).await;
+
+    // Nor if they cannot tell at all, until its operator says that they are right.
+    let first = &verifiers[0];
+    wait_for("it to exit", async || first.pid().is_none()).await;
+    verifiers[1..]
+        .iter()
+        .for_each(|it| fs::remove_dir_all(it.file("secrets/fingerprints")).unwrap());
+    let resumptions = || first.log().matches("resuming").count();
+    let before = resumptions();
+    first.restart().await;
+    let waits = async || {
+        assert_eq!(resumptions(), before, "it has resumed from the fork's checkpoint");
+        first.log().contains("so it does not take their checkpoint")
+    };
+    wait_for("it to wait", waits).await;
+    first.stop().await;
+    fs::remove_file(first.file("secrets/watermark")).unwrap();
+    first.restart().await;
+    wait_for("it to take the checkpoint", async || resumptions() > before).await;
 }
 
 #[tokio::test]

@@ -64,7 +64,7 @@ pub use ceremony::{ceremony, ceremony_held};
 pub use config::{Config, Member, Timing};
 pub use error::{Error, Refused};
 pub use handle::{Handle, Status, start};
-pub use placement::{Placement, placement, placement_of_block};
+pub use placement::{Placement, digest_in_log, placement};
 pub use pool::Class;
 pub use secrets::create_secrets_dir;
 

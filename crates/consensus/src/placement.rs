@@ -24,23 +24,27 @@ pub enum Placement {
 
 /// Looks for an anchor in the log. Consensus must not be running on that folder.
 pub async fn placement(config: &Config, anchor: &Anchor) -> Result<Placement, Error> {
-    placement_of_block(config, anchor, anchor.height, anchor.digest).await
+    Ok(match digest_in_log(config, anchor, anchor.height).await? {
+        Some(ours) if ours == anchor.digest => Placement::OnLog,
+        Some(_) => Placement::OffLog,
+        None => Placement::Unknown,
+    })
 }
 
-/// The same for any block, given an anchor of the same chain.
-pub async fn placement_of_block(
+/// The digest of the block at a height, if the log has that on this anchor's chain. Consensus must not
+/// be running either.
+pub async fn digest_in_log(
     config: &Config,
     anchor: &Anchor,
     height: u64,
-    digest: [u8; 32],
-) -> Result<Placement, Error> {
+) -> Result<Option<[u8; 32]>, Error> {
     let blocks = storage::archive(&anchor.membership.era, "blocks", ());
     if !config.data_dir.join(blocks.value_partition).try_exists()? {
-        return Ok(Placement::Unknown);
+        return Ok(None);
     }
     let (runtime, context) = Runtime::start(&config.data_dir, &config.timing).await?;
     // commonware answers a failed disk with a panic.
-    let found = AssertUnwindSafe(look_up(context, anchor, height, digest)).catch_unwind().await;
+    let found = AssertUnwindSafe(look_up(context, anchor, height)).catch_unwind().await;
     runtime.stop().await;
     found.map_err(|_| Error::disk("its files cannot be opened"))?.map_err(Error::disk)
 }
@@ -49,20 +53,15 @@ async fn look_up(
     context: Context,
     anchor: &Anchor,
     height: u64,
-    digest: [u8; 32],
-) -> Result<Placement, commonware_storage::archive::Error> {
+) -> Result<Option<[u8; 32]>, commonware_storage::archive::Error> {
     let era = &anchor.membership.era;
     let blocks: Archive<_, _, Digest, Proposal> =
         Archive::init(context, storage::archive(era, "blocks", ())).await?;
-    let index = height.saturating_sub(era.base);
+    let Some(index) = height.checked_sub(era.base) else { return Ok(None) };
     let ours = match blocks.get(Identifier::Index(index + 1)).await? {
         Some(next) => Some(next.parent),
         None if index == 0 => None,
         None => blocks.get(Identifier::Index(index)).await?.map(|block| block.digest()),
     };
-    Ok(match ours {
-        Some(ours) if ours.0 == digest => Placement::OnLog,
-        Some(_) => Placement::OffLog,
-        None => Placement::Unknown,
-    })
+    Ok(ours.map(|it| it.0))
 }

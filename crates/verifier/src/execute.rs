@@ -172,6 +172,8 @@ async fn execute(
 ) -> Result<Infallible, Error> {
     let mut publisher = Publisher::new(shared, handle, &ledger, blocks, due)?;
     let mut announcements = handle.announcements();
+    let note = |block: &Anchor| shared.fingerprints.set(block.height(), &block.digest());
+    note(blocks.anchor())?;
     blocks.hold_handover(ledger.needs_committee());
     loop {
         for (&peer, &theirs) in announcements.borrow_and_update().iter() {
@@ -195,6 +197,7 @@ async fn execute(
         let began = Instant::now();
         ledger = apply(shared, ledger, block, blocks).await;
         shared.metrics.time("block", began);
+        note(blocks.anchor())?;
         publisher.executed(&ledger, blocks)?;
         executed.send_replace(blocks.anchor().clone());
     }

@@ -18,7 +18,7 @@ use crate::continuity::{self, Continuity};
 use crate::lanes::{self, Lanes};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
-use crate::state::Watermark;
+use crate::state::{Fingerprints, Watermark};
 use crate::witnesses::Witnesses;
 use crate::workers::{Workers, threads};
 use crate::{Config, Error, execute, inspect, new_rules, prove, serve};
@@ -63,6 +63,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         head: watch::Sender::default(),
         log: watch::Sender::default(),
         watermark,
+        fingerprints: Fingerprints::in_folder(&config.secrets_dir),
         lanes,
         witnesses,
         continuity,

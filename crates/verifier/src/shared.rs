@@ -17,7 +17,7 @@ use crate::lanes::Lanes;
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
-use crate::state::{Log, Shelf, Watermark};
+use crate::state::{Fingerprints, Log, Shelf, Watermark};
 use crate::weights::Weights;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     /// `None` while consensus is not running.
     pub(crate) log: watch::Sender<Option<Log>>,
     pub(crate) watermark: Watermark,
+    pub(crate) fingerprints: Fingerprints,
     pub(crate) witnesses: Witnesses,
     pub(crate) continuity: Continuity,
     pub(crate) lanes: Lanes,

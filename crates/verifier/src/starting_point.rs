@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Placement};
 use daemon::blocking;
@@ -14,7 +14,8 @@ use tokio::time::{sleep, timeout};
 use crate::execute::CEREMONY_TIMEOUT;
 use crate::retention::Retention;
 use crate::shared::Shared;
-use crate::state::{Checkpoint, Recovery, Store, StoreError, place_by_peers};
+use crate::state::{Checkpoint, Descent, Recovery, Store, StoreError, descent_by_peers};
+use crate::witnesses::WARNING_INTERVAL;
 use crate::{Config, Error};
 
 const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
@@ -112,11 +113,25 @@ async fn ask_peers(
     log: &consensus::Config,
     anchor: &Anchor,
 ) -> Result<Placement, Error> {
-    let mut is_offered = true;
+    let (mut is_offered, mut warned) = (true, None::<Instant>);
     loop {
-        let placement = place_by_peers(shared, log, anchor).await?;
-        if placement != Placement::Unknown || !is_offered {
-            return Ok(placement);
+        match descent_by_peers(shared, log, anchor).await? {
+            Descent::Shown => return Ok(Placement::OnLog),
+            Descent::Refuted => return Ok(Placement::OffLog),
+            Descent::Unheard if !is_offered => return Ok(Placement::Unknown),
+            Descent::Unheard => {}
+            // A later checkpoint would be fetched only to get the same answers.
+            Descent::Forgotten if warned.is_some_and(|it| it.elapsed() < WARNING_INTERVAL) => {}
+            Descent::Forgotten => {
+                warned = Some(Instant::now());
+                tracing::error!(
+                    height = shared.watermark.height(),
+                    "the others cannot show that their ledger goes on from this verifier's last \
+                     block, so it does not take their checkpoint. Start any that are down. Or, if \
+                     2f+1 are level and none was put back to an older `secrets_dir`, stop this one, \
+                     delete `watermark` in its `secrets_dir`, and start it again"
+                );
+            }
         }
         sleep(RECOVERY_PAUSE).await;
         is_offered = recovery.offered().await.is_some_and(|it| it.height == anchor.height());

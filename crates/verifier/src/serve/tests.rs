@@ -32,6 +32,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         head: <_>::default(),
         log: <_>::default(),
         watermark: Watermark::open(secrets.path()).unwrap(),
+        fingerprints: crate::state::Fingerprints::in_folder(secrets.path()),
         directory: NodeDirectory::open(secrets.path()),
         absentees: <_>::default(),
         has_lost_history: false.into(),

@@ -1,15 +1,16 @@
 //! Whether a checkpoint that lies beyond our log descends from the block that we last answered from.
-//! Only the peers that have the blocks in between can tell.
+//! Only the peers that have executed that block can tell.
 
 use std::time::Duration;
 
-use consensus::{Anchor, Handle, Placement};
+use consensus::{Anchor, Handle};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::Call;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::fingerprints::{Fingerprint, fingerprint};
 use crate::shared::Shared;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,10 +30,12 @@ pub struct AncestorOf {
 pub enum Ancestor {
     /// The verifier is still starting, is behind the checkpoint, or has another block at its height.
     NoSuchBlock,
-    /// It no longer has the earlier block.
+    /// It has no trace of the earlier block.
     Deleted,
     /// That block's digest.
     Is(BlockDigest),
+    /// The start of it, if the block is gone.
+    Begins(Fingerprint),
 }
 
 impl Call for AncestorOf {
@@ -54,42 +57,88 @@ impl AncestorOf {
         if executed.height() < self.height || ours.is_some_and(|ours| ours != self.block) {
             return Ancestor::NoSuchBlock;
         }
-        log.block_digest(&executed, self.earlier_height)
-            .await
-            .map_or(Ancestor::Deleted, Ancestor::Is)
+        if let Some(digest) = log.block_digest(&executed, self.earlier_height).await {
+            return Ancestor::Is(digest);
+        }
+        shared.fingerprints.get(self.earlier_height).map_or(Ancestor::Deleted, Ancestor::Begins)
     }
 }
 
-/// Where f+1 verifiers place the checkpoint. Those that cannot tell count for it, since a verifier
-/// that was away for longer than blocks are kept has no other way back.
-pub(crate) async fn place_by_peers(
+/// What the peers say of a checkpoint and our last block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Descent {
+    Shown,
+    Refuted,
+    /// They have the checkpoint, and cannot tell.
+    Forgotten,
+    /// Too few have answered.
+    Unheard,
+}
+
+pub(crate) async fn descent_by_peers(
     shared: &Shared,
     log: &consensus::Config,
     anchor: &Anchor,
-) -> Result<Placement, consensus::Error> {
+) -> Result<Descent, consensus::Error> {
     let (height, earlier_height) = (anchor.height(), shared.watermark.height());
     if !(1..height).contains(&earlier_height) {
-        return Ok(Placement::OnLog);
+        return Ok(Descent::Shown);
     }
+    let in_log = consensus::digest_in_log(log, anchor, earlier_height).await?;
+    let ours = in_log.as_ref().map(fingerprint).or_else(|| shared.fingerprints.get(earlier_height));
     let question = AncestorOf { height, block: anchor.digest(), earlier_height };
     let committee = shared.network.committee().borrow().clone();
     let ask = |peer| shared.network.client().call(peer, &question, ASK_TIMEOUT);
     let mut replies: FuturesUnordered<_> =
         committee.verifiers.iter().map(|it| ask(&it.peer)).collect();
-    let mut verdicts = Vec::new();
+    let (mut agreements, enough) = (Vec::new(), committee.one_honest());
     while let Some(reply) = replies.next().await {
-        let is_off_log = match reply {
-            Ok(Ancestor::Is(block)) => {
-                consensus::placement_of_block(log, anchor, earlier_height, block).await?
-                    == Placement::OffLog
-            }
-            Ok(Ancestor::Deleted) => false,
+        let theirs = match reply {
+            Ok(Ancestor::Is(block)) => Some(fingerprint(&block)),
+            Ok(Ancestor::Begins(fingerprint)) => Some(fingerprint),
+            Ok(Ancestor::Deleted) => None,
             Ok(Ancestor::NoSuchBlock) | Err(_) => continue,
         };
-        verdicts.push(is_off_log);
-        if verdicts.iter().filter(|it| **it == is_off_log).count() == committee.one_honest() {
-            return Ok(if is_off_log { Placement::OffLog } else { Placement::OnLog });
+        let agrees = theirs.zip(ours).map(|(theirs, ours)| theirs == ours);
+        agreements.push(agrees);
+        if agrees.is_some() && count(&agreements, agrees) == enough {
+            break;
         }
     }
-    Ok(Placement::Unknown)
+    Ok(weigh(&agreements, enough))
+}
+
+/// Each verifier agrees with our block, disagrees, or cannot tell. One that cannot tell may have been
+/// away itself, so it backs another's word, and never stands in for it.
+fn weigh(agreements: &[Option<bool>], one_honest: usize) -> Descent {
+    let [yes, no, unsure] = [Some(true), Some(false), None].map(|it| count(agreements, it));
+    if no >= one_honest {
+        Descent::Refuted
+    } else if yes >= one_honest || (yes > 0 && no == 0 && yes + unsure >= one_honest) {
+        Descent::Shown
+    } else if agreements.len() >= one_honest {
+        Descent::Forgotten
+    } else {
+        Descent::Unheard
+    }
+}
+
+fn count(agreements: &[Option<bool>], wanted: Option<bool>) -> usize {
+    agreements.iter().filter(|it| **it == wanted).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peers_that_cannot_tell_do_not_show_that_a_checkpoint_is_ours() {
+        let (yes, no) = (Some(true), Some(false));
+        assert_eq!(weigh(&[None, None, None], 2), Descent::Forgotten);
+        assert_eq!(weigh(&[yes, no, None], 2), Descent::Forgotten);
+        assert_eq!(weigh(&[yes], 2), Descent::Unheard);
+        assert_eq!(weigh(&[yes, None], 2), Descent::Shown);
+        assert_eq!(weigh(&[yes, no, yes], 2), Descent::Shown);
+        assert_eq!(weigh(&[no, yes, no], 2), Descent::Refuted);
+    }
 }

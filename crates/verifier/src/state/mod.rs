@@ -7,6 +7,7 @@
 //! A file that cannot be read is copied to a folder beside it before anything replaces it.
 
 mod ancestry;
+mod fingerprints;
 mod manifest;
 mod previous;
 mod recovery;
@@ -20,7 +21,8 @@ use consensus::Attestation;
 use ledger::Ledger;
 
 pub use ancestry::{Ancestor, AncestorOf};
-pub(crate) use ancestry::{Log, place_by_peers};
+pub(crate) use ancestry::{Descent, Log, descent_by_peers};
+pub(crate) use fingerprints::Fingerprints;
 pub use manifest::{Digest, Manifest, Summary};
 pub(crate) use previous::Stored;
 pub use recovery::Recovery;
