@@ -39,4 +39,6 @@ The catalogue could store the lane's root beside the gap. That changes its schem
 
 A repeated completion of a multipart upload waits for the lane. The first may still land, and an upload must be completed only once. `a_completion_that_cannot_be_settled_can_be_sent_again` is expected to fail. So is `a_change_to_a_bucket_that_cannot_be_settled_can_be_sent_again`, since a bucket's own entry keeps its fingerprint.
 
-A handover waits for the lane too, since only the old committee can give its tips. To the verifiers an unused lane looks the same as one whose receipt they have forgotten. Evicting the three nodes ends the wait. `a_handover_does_not_wait_for_an_unused_lane_whose_nodes_are_all_away` is expected to fail.
+A handover waits for the lane too, since only the old committee can give its tips. To the verifiers an unused lane looks the same as one whose receipt they have forgotten. Evicting the three nodes ends the wait.
+
+Verifiers have since learnt to [tell a restart from a restore](restart-or-restore.md). So a lane stays unclosed only after their machines have rebooted, and one command then closes it.

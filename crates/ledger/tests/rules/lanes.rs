@@ -361,17 +361,16 @@ fn a_sector_can_be_renewed_before_the_ledger_hears_of_its_first_receipt() {
     world.ledger.assert_invariants();
 }
 
-/// Verifiers that have restarted give no tip until one of the lane's nodes answers. See
-/// `journal/bug-absent-lane-stops-uploads.md`.
 #[test]
-#[should_panic(expected = "the lane holds up the handover")]
-fn a_handover_does_not_wait_for_an_unused_lane_whose_nodes_are_all_away() {
-    let (mut world, _) = unused_lane(3);
+fn a_handover_needs_only_the_tips_of_an_unused_lane_whose_nodes_are_all_away() {
+    let (mut world, lane) = unused_lane(3);
     world.conduct.fill(Conduct::Dead);
     let old = key("verifier", 3).public();
     world.must(&treasury(), Action::ReplaceVerifier { old, new: verifier(4) });
     world.ledger.expect_handover();
     world.slots(2 * WINDOW_SLOTS);
+    assert!(world.ledger.needs_committee(), "no timeout may close a lane");
+    (0..3).for_each(|voter| world.vote(voter, Vote::Tip(lane, None)));
     assert!(!world.ledger.needs_committee(), "the lane holds up the handover");
 }
 
