@@ -388,6 +388,7 @@ These are fixed, or went with the code that had them:
 - [Four open bugs of an unread sector](bug-what-an-unread-sector-costs.md)
 - [Changing the rules in place](changing-rules-in-place.md)
 - [Only the latest release runs beside this one](only-the-latest-release-runs-beside-us.md)
+- [Timing proofs by the kernel](timing-proofs-by-the-kernel.md)
 - [A lane whose nodes are all away stops every upload](bug-absent-lane-stops-uploads.md)
 - [A bad block under a node's marks held up every receipt](bug-bad-block-under-the-marks.md)
 - [A read that a cut-off gateway refused was in no access log](bug-cut-off-read-not-logged.md)

@@ -56,7 +56,7 @@ Failed batches neither filled a real node's disk nor faulted it. A node checks i
 ## Left open
 
 - No storm has passed at full size on this design. It needs about 32 cores and 96 GiB for over half an hour, so no test in CI can show that.
-- A stalled verifier cannot tell a late proof from one that it delayed itself, so it excuses both. `a_node_that_is_late_by_a_tenth_is_faulted_although_the_verifier_is_overloaded` is expected to fail.
+- A stalled verifier cannot tell a late proof from one that it delayed itself, so it excused both. [An overloaded one now can](timing-proofs-by-the-kernel.md).
 - A failed batch still ends its lane, and its payer pays for a whole segment. `a_failed_batch_between_two_small_ones_costs_less_than_half_a_segment` freezes a lane as a gateway then does, and is expected to fail.
 - Overloaded verifiers save far less than they could. Four on two cores saved 14 batches a second at first and 5 on average, partly because the swarm refused lanes. Four on one core judged a slot every 7 s while they saved almost nothing.
   In one such run, checking Ed25519 signatures led their profile. We suspect the transactions and votes that are sent again every second, and have not shown it.

@@ -45,7 +45,7 @@ The example in [the original page](bug-miss-during-a-stall.md), of one liar and 
 ## A node that is just late
 
 "A stalled observer cannot date a proof" is too broad. The kernel stamps packets while a process is stopped: with `SO_TIMESTAMPNS`, a reply of 50 kB that a stopped process saw after 1,001 ms was dated 201 ms.
-Such stamps would let a verifier that is short of CPU judge most proofs that it now excuses, and most misses that it now sits out. That would be a gain, and it was not built.
+Such stamps would let a verifier that is short of CPU judge most proofs that it now excuses, and most misses that it now sits out. That would be a gain, and [part of it was built later](timing-proofs-by-the-kernel.md).
 
 It would not remove the limit. A paused machine and a full link stamp nothing. And a node that closes its connection after each proof makes every exchange wait for the verifier's dial, just as an honest node behind a forgetful firewall does.
 No late proof is accepted, and the node earns nothing until it answers clearly.

@@ -17,6 +17,7 @@ use crate::congestion::{MAX_PADDING_BYTES, PADDING_CALL};
 use crate::error::unreachable;
 use crate::pool::{Pool, Sender};
 use crate::progress::{Outgoing, Patience, Progress};
+use crate::timekeeper::Stopwatch;
 use crate::wire::{self, BodyError};
 use crate::{Cookies, Error, Refusal, Transport, cookie};
 
@@ -35,20 +36,29 @@ pub struct Client {
     max_reply_bytes: usize,
     /// Set only in the clone that makes one patient call.
     progress: Option<Progress>,
+    /// Set only in the clone that makes one stamped call.
+    is_timed: bool,
     cookies: Option<Arc<Cookies>>,
     transport: Option<Arc<dyn Transport>>,
 }
 
 /// A reply that has arrived and has not been looked at.
 pub struct Stamped<C> {
-    /// When its last byte was read from the connection.
+    /// When its last byte had arrived, at the latest.
     pub arrived: Instant,
+    /// For a proof: how long it had still not come while its request was out, our machine ran, and
+    /// the socket had room. No delay of this process accounts for any of that time.
+    pub awaited: Duration,
     /// The encoded reply.
     pub bytes: Bytes,
     call: PhantomData<C>,
 }
 
 impl<C: Call> Stamped<C> {
+    fn now(bytes: Bytes) -> Self {
+        Self { arrived: Instant::now(), awaited: Duration::ZERO, bytes, call: PhantomData }
+    }
+
     /// The reply itself.
     pub fn decode(&self) -> Result<C::Reply, Error> {
         codec::decode(&self.bytes).map_err(|_| Error::BadReply)
@@ -73,7 +83,14 @@ impl Client {
     /// A client that others will know by this key.
     pub fn new(key: &SecretKey) -> Self {
         let pool = Arc::new(Pool::new(key));
-        Self { pool, max_reply_bytes: usize::MAX, progress: None, cookies: None, transport: None }
+        Self {
+            pool,
+            max_reply_bytes: usize::MAX,
+            progress: None,
+            is_timed: false,
+            cookies: None,
+            transport: None,
+        }
     }
 
     /// A client that opens no connection.
@@ -169,7 +186,8 @@ impl Client {
         call: &C,
         timeout: Duration,
     ) -> Result<Stamped<C>, Error> {
-        let (client, peer, body) = (self.clone(), peer.clone(), codec::encode(call).into());
+        let client = Self { is_timed: true, ..self.clone() };
+        let (peer, body) = (peer.clone(), codec::encode(call).into());
         let task = tokio::spawn(async move { client.exchange(&peer, body, timeout).await });
         AbortOnDropHandle::new(task).await.map_err(|error| interrupted(&error))?
     }
@@ -202,7 +220,7 @@ impl Client {
         let pad = |Sender { mut requests, inflow, is_narrow, .. }| async move {
             if is_narrow.swap(false, Relaxed) {
                 let rest = vec![0; bytes.min(MAX_PADDING_BYTES)].into();
-                let request = post(PADDING_CALL, Outgoing { rest, progress: None })?;
+                let request = post(PADDING_CALL, Outgoing::new(rest, None))?;
                 let expected = inflow.expect(0);
                 requests.send_request(request).await.map_err(|error| interrupted(&error))?;
                 expected.end();
@@ -234,7 +252,7 @@ impl Client {
         if let Some(transport) = &self.transport {
             let reply = time::timeout(timeout, transport.deliver(peer, C::NAME, body)).await;
             let bytes = reply.map_err(|_| Error::TimedOut)??;
-            return Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData });
+            return Ok(Stamped::now(bytes));
         }
         let used = OnceLock::new();
         let class = match C::CLASS {
@@ -284,7 +302,7 @@ impl Client {
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();
-        let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
+        let mut request = request::<C>(Outgoing::new(body, self.progress.clone()))?;
         if let Some(cookies) = &self.cookies {
             cookie::write(request.headers_mut(), &cookies.sent);
         }
@@ -294,7 +312,10 @@ impl Client {
             if class == TrafficClass::Receipt {
                 used.get_or_init(|| sender.clone());
             }
-            let Sender { mut requests, inflow, .. } = sender;
+            let Sender { mut requests, inflow, socket, .. } = sender;
+            let socket = socket.filter(|_| self.is_timed);
+            let stopwatch = socket.map(|socket| Stopwatch::new(socket, inflow.arrivals().bytes));
+            request.body_mut().timed = stopwatch.clone().map(|it| (inflow.clone(), it));
             if let Some(progress) = &self.progress {
                 progress.note_connection(inflow.clone());
             }
@@ -312,7 +333,11 @@ impl Client {
                     }
                     let reply = read_reply(response, max_bytes, self.progress.as_ref());
                     let reply = time::timeout(time_left(), reply).await;
-                    let reply = reply.map_err(|_| Error::TimedOut)?;
+                    let mut reply = reply.map_err(|_| Error::TimedOut)?;
+                    if let (Ok(reply), Some(stopwatch)) = (&mut reply, stopwatch) {
+                        reply.arrived = reply.arrived.min(stopwatch.arrived());
+                        reply.awaited = stopwatch.awaited(reply.bytes.len());
+                    }
                     if matches!(reply, Ok(_) | Err(Error::Refused(_))) {
                         expected.end();
                     }
@@ -358,7 +383,7 @@ async fn read_reply<C: Call>(
     };
     let buffer = progress.map(Progress::reply_buffer).unwrap_or_default();
     match wire::read_body_through(&buffer, response.into_body(), max_bytes, count).await {
-        Ok(bytes) => Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData }),
+        Ok(bytes) => Ok(Stamped::now(bytes)),
         Err(BodyError::Broken(error)) => Err(interrupted(&error)),
         Err(BodyError::TooLarge | BodyError::NoRoom) => Err(Error::BadReply),
     }

@@ -16,6 +16,10 @@ pub(crate) struct Congestion {
     pub(crate) room_bytes: i64,
     /// Whether bytes are waiting for room.
     pub(crate) is_stuck: bool,
+    /// All that has arrived in order, whether or not it has been read.
+    pub(crate) received_bytes: u64,
+    /// How long ago the last of that arrived.
+    pub(crate) quiet_for: Duration,
 }
 
 impl Congestion {
@@ -46,6 +50,8 @@ impl Congestion {
             least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
             room_bytes,
             is_stuck: room_bytes < 0 && info.tcpi_notsent_bytes > 0,
+            received_bytes: info.tcpi_bytes_received,
+            quiet_for: Duration::from_millis(info.tcpi_last_data_recv.into()),
         })
     }
 }

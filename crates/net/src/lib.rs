@@ -45,6 +45,7 @@ mod scarcity;
 mod seats;
 mod server;
 mod session;
+mod timekeeper;
 mod tls;
 mod traffic;
 mod transport;

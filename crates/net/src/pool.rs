@@ -45,8 +45,8 @@ pub(crate) struct Sender {
     pub(crate) inflow: Inflow,
     /// Whether its peer is far, and it has not been sent padding.
     pub(crate) is_narrow: Arc<AtomicBool>,
-    /// Kept only where there is a choice of connections.
-    socket: Option<Arc<OwnedFd>>,
+    /// Kept only where there is a choice of connections, or replies are timed.
+    pub(crate) socket: Option<Arc<OwnedFd>>,
 }
 
 impl Sender {
@@ -119,7 +119,8 @@ impl Pool {
     ) -> Result<Sender, Error> {
         let mut all = self.join_all(peer, class);
         let ready = all.iter().filter_map(|dialled| dialled.borrow().clone()?.ok());
-        match ready.min_by_key(|sender| sender.excess_bytes(request_bytes)) {
+        let excess = |it: &Sender| (all.len() > 1).then(|| it.excess_bytes(request_bytes));
+        match ready.min_by_key(excess) {
             Some(sender) => Ok(sender),
             None => outcome(all.swap_remove(0)).await,
         }
@@ -229,7 +230,8 @@ async fn shake_hands(
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     SockRef::from(&socket).set_tcp_notsent_lowat(wire::UNSENT_BYTES).map_err(unreachable)?;
     let is_far = Congestion::of(&socket).map_err(unreachable)?.least_round_trip >= FAR;
-    let copy = (connections(*class) > 1).then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));
+    let is_watched = connections(*class) > 1 || *class == TrafficClass::Proof;
+    let copy = is_watched.then(|| socket.as_fd().try_clone_to_owned().map(Arc::new));
     let copy = copy.transpose().map_err(unreachable)?;
     let stream = dialler.tls.connect(socket, peer.key, *class).await?;
     let inflow = stream.inflow.clone();

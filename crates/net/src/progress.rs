@@ -13,6 +13,7 @@ use hyper::body::{Body, Frame, SizeHint};
 use tokio::time::Instant;
 
 use crate::inflow::Inflow;
+use crate::timekeeper::Stopwatch;
 use crate::wire::MAX_FRAME_BYTES;
 
 /// How often progress is looked at within one [`Patience::silence`].
@@ -133,6 +134,23 @@ impl Patience {
 pub(crate) struct Outgoing {
     pub(crate) rest: Bytes,
     pub(crate) progress: Option<Progress>,
+    /// For a request that is timed, with its connection.
+    pub(crate) timed: Option<(Inflow, Arc<Stopwatch>)>,
+}
+
+impl Outgoing {
+    pub(crate) fn new(rest: Bytes, progress: Option<Progress>) -> Self {
+        Self { rest, progress, timed: None }
+    }
+}
+
+/// hyper drops a body once HTTP/2 has queued the last of it.
+impl Drop for Outgoing {
+    fn drop(&mut self) {
+        if let Some((inflow, stopwatch)) = self.timed.take().filter(|_| self.rest.is_empty()) {
+            inflow.note_queued(&stopwatch);
+        }
+    }
 }
 
 impl Body for Outgoing {

@@ -150,7 +150,7 @@ impl Session {
             Err(refusal) => (refusal.status(), Bytes::new()),
         };
         crate::traffic::count_sent(body.len());
-        let mut response = Response::new(Outgoing { rest: body, progress: Some(progress) });
+        let mut response = Response::new(Outgoing::new(body, Some(progress)));
         *response.status_mut() = status;
         if let Some(cookie) = issuer.and_then(CookieIssuer::issue) {
             cookie::write(response.headers_mut(), &cookie);

@@ -53,7 +53,9 @@ impl Listener {
             is_heard.then_some((arrived, awake))
         };
         let proof = |at, bad: std::ops::Range<u32>| {
-            stamped(at).map(|(arrived, at)| (Heard::Proof { arrived, bad: bad.collect() }, at))
+            // A pause here stops the whole machine, so its kernel vouches for nothing.
+            let (awaited, bad) = (std::time::Duration::ZERO, bad.collect());
+            stamped(at).map(|(arrived, at)| (Heard::Proof { arrived, awaited, bad }, at))
         };
         let asked = summons.challenge.targets.len() as u32;
         let heard = reply.and_then(|reply| match reply {

@@ -13,12 +13,13 @@ mod pieces;
 mod socket;
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use daemon::lock;
 use protocol::TrafficClass;
 use tokio::time::Instant;
 
+use crate::timekeeper::Stopwatch;
 use crate::wire::CONNECTION_WINDOW_BYTES;
 use pieces::{Frames, Records};
 pub(crate) use socket::{AboveTls, BeneathTls, Silence};
@@ -68,6 +69,10 @@ struct Account {
     hidden_bytes: usize,
     settings_frames: u32,
     calls_since_flush: usize,
+    /// The timed requests that HTTP/2 has been given since it last read.
+    queued: Vec<Weak<Stopwatch>>,
+    /// Those that it had before that, which it writes as soon as it has nothing more to read.
+    leaving: Vec<Weak<Stopwatch>>,
     has_given_up_a_call: bool,
     is_exceeded: bool,
 }
@@ -110,6 +115,8 @@ impl Inflow {
             hidden_bytes: 0,
             settings_frames: 0,
             calls_since_flush: 0,
+            queued: Vec::new(),
+            leaving: Vec::new(),
             has_given_up_a_call: false,
             is_exceeded: false,
         })))
@@ -132,6 +139,28 @@ impl Inflow {
         let account = lock(&self.0);
         let is_mid_frame = account.records.is_mid_piece() || account.frames.is_mid_piece();
         Arrivals { bytes: account.received_bytes, is_mid_frame }
+    }
+
+    pub(crate) fn note_queued(&self, stopwatch: &Arc<Stopwatch>) {
+        lock(&self.0).queued.push(Arc::downgrade(stopwatch));
+    }
+
+    /// Each of HTTP/2's turns reads first, and then writes all that was queued when it began.
+    fn note_read(&self) {
+        let Account { queued, leaving, .. } = &mut *lock(&self.0);
+        leaving.retain(|it| it.upgrade().is_some_and(|it| !it.is_sent()));
+        leaving.append(queued);
+    }
+
+    /// A turn may flush several times, so its last flush counts.
+    fn note_flush(&self, is_whole: bool) {
+        let mut account = lock(&self.0);
+        if is_whole {
+            account.calls_since_flush = 0;
+        }
+        for stopwatch in account.leaving.iter().filter_map(Weak::upgrade) {
+            stopwatch.set_sent(is_whole.then(std::time::Instant::now));
+        }
     }
 
     fn has_open_calls(&self) -> bool {

@@ -86,6 +86,7 @@ impl<S: AsyncBufRead + Unpin> AsyncRead for AboveTls<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Self { stream, inflow } = self.get_mut();
+        inflow.note_read();
         let plaintext = ready!(Pin::new(&mut *stream).poll_fill_buf(context))?;
         let taken = plaintext.len().min(buffer.remaining());
         lock(&inflow.0).count_plaintext(&plaintext[..taken])?;
@@ -162,9 +163,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for AboveTls<S> {
     /// If it did, a body's next frame would always get in before a ping or its answer, and HTTP/2
     /// reads nothing while it has one of those to send.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if Pin::new(&mut self.stream).poll_flush(context)?.is_ready() {
-            lock(&self.inflow.0).calls_since_flush = 0;
-        }
+        let is_whole = Pin::new(&mut self.stream).poll_flush(context)?.is_ready();
+        self.inflow.note_flush(is_whole);
         Poll::Ready(Ok(()))
     }
 }

@@ -5,3 +5,4 @@ mod connections;
 mod hostile;
 mod relay;
 mod rig;
+mod timing;

@@ -82,14 +82,14 @@ impl Listener {
         summons: Arc<Summons>,
         reply: &Result<Stamped<Challenge>, net::Error>,
     ) -> Heard {
-        let (layout, arrived, bytes) = match reply {
-            Ok(reply) => (self.layout, reply.arrived, reply.bytes.clone()),
+        let (layout, arrived, awaited, bytes) = match reply {
+            Ok(reply) => (self.layout, reply.arrived, reply.awaited, reply.bytes.clone()),
             Err(net::Error::BadReply) => return Heard::Nonsense,
             Err(_) => return Heard::Nothing,
         };
         let check = move || {
             let proof = codec::decode(&bytes).ok()?;
-            Some(Heard::Proof { arrived, bad: check_proof(&layout, &summons, &proof)? })
+            Some(Heard::Proof { arrived, awaited, bad: check_proof(&layout, &summons, &proof)? })
         };
         self.shared.workers.proofs.run(check).await.unwrap_or(Heard::Nonsense)
     }

@@ -52,6 +52,8 @@ pub enum Heard {
     Proof {
         /// When its last byte came.
         arrived: Instant,
+        /// How long the kernel was seen to wait for it, whatever this process was doing.
+        awaited: Duration,
         /// The places of the openings that are missing or wrong, ascending.
         bad: Vec<u32>,
     },
@@ -159,16 +161,20 @@ impl Judge<'_> {
     fn miss(&self, hearing: &Hearing) -> Result<Option<Miss>, Abstention> {
         let &Hearing { left, ref heard, .. } = hearing;
         let end = left + self.vigil.length(self.deadline);
-        let attention = |until| self.watchdog.attention(left..until);
+        let awaited = match *heard {
+            Heard::Proof { arrived, awaited, .. } if arrived <= end => awaited,
+            _ => Duration::ZERO,
+        };
+        let attention = |until| self.watchdog.attention_given(left..until, awaited);
         let allowed = |until| self.deadline + self.watchdog.lost_outward(&(left..until));
         let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered)
             || self.outages.iter().any(|outage| outage.contains(&left));
         let were_blind = || self.roll_calls.were_blind(left, hearing.arrived(), self.watchdog);
         match heard {
-            Heard::Proof { arrived, bad } if *arrived <= left + self.deadline => {
+            Heard::Proof { arrived, bad, .. } if *arrived <= left + self.deadline => {
                 Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))
             }
-            Heard::Proof { arrived, bad }
+            Heard::Proof { arrived, bad, .. }
                 if *arrived <= end && attention(*arrived) <= allowed(*arrived) =>
             {
                 Ok(Some(Miss::Excused(bad.clone())))
@@ -176,7 +182,7 @@ impl Judge<'_> {
             Heard::Nonsense => Ok(Some(Miss::Silent)),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
             _ if self.isolated || (hearing.present && is_recovering) => Ok(Some(Miss::Unheard)),
-            Heard::Proof { arrived, bad }
+            Heard::Proof { arrived, bad, .. }
                 if *arrived <= end
                     && attention(*arrived)
                         <= allowed(*arrived) + self.longest_break(left..*arrived) =>

@@ -122,8 +122,13 @@ impl Watchdog {
 
     /// How much of a span was surely the node's own, if it was challenged at the start of it.
     pub(super) fn attention(&self, span: Range<Instant>) -> Duration {
-        let lost = self.lost(&span) + overlap(&self.warming_up, &span);
-        (span.end - span.start).saturating_sub(lost)
+        self.attention_given(span, Duration::ZERO)
+    }
+
+    /// The same, if the kernel is known to have `awaited` the node for so much of it. No stall of ours
+    /// took any of that, but our link still may have.
+    pub(super) fn attention_given(&self, span: Range<Instant>, awaited: Duration) -> Duration {
+        self.awake(span.clone()).max(awaited).saturating_sub(self.lost_on_link(&span))
     }
 
     /// The same, but without allowing for queues on our link.
@@ -140,9 +145,13 @@ impl Watchdog {
 
     /// The most that we can have delayed one exchange during a span.
     fn lost(&self, span: &Range<Instant>) -> Duration {
+        stalled(&self.stalls, span) + self.lost_on_link(span)
+    }
+
+    fn lost_on_link(&self, span: &Range<Instant>) -> Duration {
         let cut_off = self.cut_off.start.max(span.start)..self.cut_off.end.min(span.end);
         let cut_off = if cut_off.is_empty() { Duration::ZERO } else { self.awake(cut_off) };
-        stalled(&self.stalls, span) + cut_off + WAITS_PER_EXCHANGE * self.link.queue(span)
+        cut_off + WAITS_PER_EXCHANGE * self.link.queue(span)
     }
 }
 
