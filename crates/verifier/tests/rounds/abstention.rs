@@ -84,14 +84,19 @@ fn a_short_stall_excuses_only_a_proof_that_is_late_by_no_more() {
     assert_eq!(judge_with_a_pause(70, None), silent(0..1));
 }
 
-/// See `journal/bug-storm-faulted-honest-nodes.md`.
 #[test]
-#[should_panic(expected = "a stall has excused a late cheater")]
 fn a_node_that_is_late_by_a_tenth_is_faulted_although_the_verifier_is_overloaded() {
     let mut world = wary();
+    world.members[0].is_only_busy = true;
+    world.nodes[..2].copy_from_slice(&[Some(550), Some(500)]);
+    assert_eq!(judge_next_slot(&mut world, 100), silent(0..1));
+}
+
+#[test]
+fn but_it_is_excused_if_the_whole_machine_may_have_stopped() {
+    let mut world = wary();
     world.nodes[0] = Some(550);
-    let judgement = judge_next_slot(&mut world, 100);
-    assert_ne!(judgement, Ok(vec![excused()]), "a stall has excused a late cheater");
+    assert_eq!(judge_next_slot(&mut world, 100), Ok(vec![excused()]));
 }
 
 #[test]

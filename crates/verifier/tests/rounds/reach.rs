@@ -21,7 +21,8 @@ fn hear(rounds: &mut Rounds, left: Instant, heard: Heard) {
 #[test]
 fn a_slot_that_ends_late_does_not_hide_that_a_later_one_found_us_cut_off() {
     let began = Instant::now();
-    let (mut rounds, answered) = (rounds(began), Heard::Proof { arrived: began, bad: Vec::new() });
+    let (mut rounds, answered) =
+        (rounds(began), Heard::Proof { arrived: began, awaited: Duration::ZERO, bad: Vec::new() });
     hear(&mut rounds, began + DEADLINE, Heard::Nothing);
     hear(&mut rounds, began, answered.clone());
     assert!(rounds.health(began + 3 * DEADLINE).troubled);
@@ -34,7 +35,11 @@ fn a_verifier_that_runs_half_of_the_time_goes_on_timing_the_nodes() {
     let after_a_stall = |stall_ms: u64| {
         let began = Instant::now();
         let mut rounds = rounds(began);
-        hear(&mut rounds, began, Heard::Proof { arrived: began, bad: Vec::new() });
+        hear(
+            &mut rounds,
+            began,
+            Heard::Proof { arrived: began, awaited: Duration::ZERO, bad: Vec::new() },
+        );
         for millis in (10 + stall_ms..=500).step_by(10) {
             rounds.poll_tasks(began + Duration::from_millis(millis));
         }
@@ -51,7 +56,7 @@ fn a_silent_node_may_be_away_only_while_we_stall() {
     let after_a_stall = |stall_ms: u64| {
         let began = Instant::now();
         let mut rounds = rounds(began);
-        let answered = Heard::Proof { arrived: began, bad: Vec::new() };
+        let answered = Heard::Proof { arrived: began, awaited: Duration::ZERO, bad: Vec::new() };
         hear(&mut rounds, began, Heard::Nothing);
         let hearing = |node, heard| Hearing { node, present: true, left: began, heard };
         let hearings = vec![hearing(NodeId(0), answered), hearing(NodeId(1), Heard::Nothing)];

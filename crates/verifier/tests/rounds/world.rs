@@ -62,6 +62,8 @@ pub(crate) struct Member {
     rounds: Option<Rounds>,
     inbox: Vec<(u64, Input)>,
     pub(crate) paused_until: u64,
+    /// Whether it pauses only for being overloaded, on a machine that goes on running.
+    pub(crate) is_only_busy: bool,
     /// It executes no blocks before this.
     pub(crate) lagging_until: u64,
     /// How many parts in a thousand its clock gains.
@@ -272,9 +274,12 @@ impl World {
         let delays = nodes.iter().map(|delay| delay.map(|it| self.with_outage(it)));
         let nodes: Vec<_> = delays.map(|it| it.filter(|&delay| delay <= listening)).collect();
         let hear = |(node, delay): (u32, &Option<u64>)| {
-            let arrived = delay.map(|delay| left + Duration::from_millis(delay));
-            let heard =
-                arrived.map_or(Heard::Nothing, |arrived| Heard::Proof { arrived, bad: vec![] });
+            let heard = delay.map(Duration::from_millis).map_or(Heard::Nothing, |took| {
+                // The kernel is asked every 10 ms.
+                let seen = took.saturating_sub(Duration::from_millis(10));
+                let awaited = if self.members[seat].is_only_busy { seen } else { Duration::ZERO };
+                Heard::Proof { arrived: left + took, awaited, bad: vec![] }
+            });
             Hearing { node: NodeId(node), present: self.believed_present, left, heard }
         };
         let hearings: Vec<_> = (0..).zip(&nodes).map(hear).collect();
