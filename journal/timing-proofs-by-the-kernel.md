@@ -37,6 +37,8 @@ A devnet had four verifiers, six nodes and a deadline of 500 ms, on three cores 
 
 The window that passed came after enough failures for the node's replicas to have been replaced. We did not record that, so the last run kept them in place. We suspect that most of the remaining excuses come from the new thread being woken late, since the cheater leaves a margin of only 50 ms.
 
+With whole verifiers frozen, `cargo xtask cheat short --brief --stalls --windows 20` had 39 void slots. Cheaters failed 179 of 180 windows, and honest nodes none of 120. A first run of two windows judged every node rightly too, but it had no void slot, which `cheat` reports as a failure.
+
 The tests are `a_node_that_is_late_by_a_tenth_is_faulted_although_the_verifier_is_overloaded` and those in `crates/net/tests/loopback/timing.rs`.
 
 ## The cost, and what remains
