@@ -26,6 +26,10 @@ use crate::output::Output;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// These commands have thousands of files in flight, and each thread that reads one keeps a few
+/// megabytes of its own.
+const THREADS_FOR_FILES: usize = 32;
+
 static VERSION: LazyLock<String> = LazyLock::new(|| Release::current().to_string());
 
 /// An archive whose operators must keep proving that they hold three distinct copies.
@@ -187,7 +191,11 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if matches!(command, Command::Put(_) | Command::Get(_) | Command::Receipts(_)) {
+        runtime.max_blocking_threads(THREADS_FOR_FILES);
+    }
+    let outcome = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run(Output::new(json)));
         // Every role survives a crash, so there is no reason to wait for a seal or a hung disk.
         runtime.shutdown_background();
