@@ -3,7 +3,7 @@
 use std::fs;
 
 use cheat::{Liar, Lie};
-use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, stand_in, wait_for};
 use serde_json::Value;
 
 use crate::damage::three_nodes;
@@ -75,7 +75,7 @@ async fn an_audit_fails_while_a_replica_is_lost_and_its_last_proof_grows_old() {
 
 #[tokio::test]
 async fn an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     put(&rig, "file").await;
     put(&rig, "other").await;
     for lie in [Lie::Nothing, Lie::InventsNodes, Lie::Swaps("other"), Lie::Renames("other")] {
@@ -92,7 +92,7 @@ async fn an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word() {
 
 #[tokio::test]
 async fn an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     put(&rig, "file").await;
     rig.cli(["renew", "s3://lab/file"]).await.ok();
     rig.cli(AUDIT).await.ok();

@@ -4,7 +4,7 @@ use std::fs;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
-use rig::{BUCKET, Setup, random_bytes};
+use rig::{BUCKET, Setup, random_bytes, stand_in};
 
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
@@ -85,7 +85,7 @@ async fn nothing_but_the_lab_s_key_opens_a_file_and_that_needs_no_gateway() {
 
 #[tokio::test]
 async fn put_adds_no_keyless_copy_when_it_cannot_get_the_receipt_or_trust_the_listing() {
-    let (rig, url) = (three_nodes().start().await, "s3://lab/file");
+    let (rig, url) = (stand_in().await, "s3://lab/file");
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     fs::write(rig.path("key"), random_bytes(32)).unwrap();
     fs::write(rig.path("file"), random_bytes(1000)).unwrap();

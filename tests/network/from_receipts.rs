@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use protocol::calls::question::Locate;
 use protocol::{Committee, Receipt};
-use rig::{PATIENCE, Ran, Rig};
+use rig::{PATIENCE, Ran, Rig, stand_in};
 use serde_json::Value;
 
 use crate::damage::three_nodes;
@@ -78,7 +78,7 @@ async fn the_last_versions_come_back_under_their_names_and_deleted_files_do_not(
 
 #[tokio::test]
 async fn a_name_that_cannot_be_written_or_a_damaged_receipt_fails_only_its_own_file() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     put(&rig, "run", "").await;
     put(&rig, "run/sound", "kept").await;
     put(&rig, rig.path("escaped").to_str().unwrap(), "outside").await;

@@ -2,7 +2,7 @@
 
 use client::s3::{Credentials, S3};
 use gateway::{KeyInfo, Tenants};
-use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, wait_for, wait_for_some};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, stand_in, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::clients::{assert_same, write_folder};
@@ -16,12 +16,12 @@ async fn issue(rig: &Rig, limits: &[&str]) -> Credentials {
 
 #[tokio::test]
 async fn an_issued_key_does_nothing_beyond_its_limits() {
-    boto(&Setup::default().start().await, "issued_keys").await;
+    boto(&stand_in().await, "issued_keys").await;
 }
 
 #[tokio::test]
 async fn a_key_for_a_folder_is_enough_for_our_commands_the_aws_cli_and_rclone() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     let key = issue(&rig, &["s3://survey/run", "--read-write", "--for=1d"]).await;
     let script = r#"

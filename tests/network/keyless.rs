@@ -5,7 +5,7 @@ use std::fs;
 use client::{Network, ReadError, Reader, Span};
 use protocol::calls::node::NodeError;
 use protocol::{Description, Place, Receipt, SecretKey};
-use rig::{BUCKET, Ran, Rig, random_bytes};
+use rig::{BUCKET, Ran, Rig, random_bytes, stand_in};
 use serde_json::{Value, json};
 
 use crate::audit::{AUDIT, put, report};
@@ -140,7 +140,7 @@ async fn a_report_is_checked_with_the_networks_key_alone_and_certifies_a_renewal
 
 #[tokio::test]
 async fn a_file_sent_in_parts_is_read_once_for_its_sha256_and_again_if_it_changes() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     let audited = async |options: &[&str]| {
         rig.cli(AUDIT.iter().chain(options)).await.ok();

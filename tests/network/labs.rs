@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use protocol::Credits;
-use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, stand_in};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
@@ -41,7 +41,7 @@ async fn over_a_poor_link(rig: &Rig, most_bytes: u64, args: &[&str]) -> Ran {
 
 #[tokio::test]
 async fn put_and_get_move_only_what_differs_and_keep_the_receipts() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     let (put, get) = (["put", "in", "s3://survey/run"], ["get", "s3://survey/run", "out"]);
     assert_eq!(not_skipped(&rig, &put).await.len(), 5);
@@ -78,7 +78,7 @@ async fn put_and_get_finish_a_large_file_over_a_link_that_cannot_carry_it_in_one
 
 #[tokio::test]
 async fn a_quote_is_what_put_then_takes_from_the_balance() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     rig.cli(["put", "in/deep", "s3://survey/run/deep"]).await.ok();
     let quote: Value = rig.cli(["quote", "in", "s3://survey/run", "--json"]).await.json();
@@ -97,7 +97,7 @@ async fn a_quote_is_what_put_then_takes_from_the_balance() {
 
 #[tokio::test]
 async fn ls_shows_buckets_folders_and_files() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     write_folder(&rig);
     rig.cli(["put", "in", "s3://survey/run"]).await.ok();
     let urls = async |args: &[&str]| {

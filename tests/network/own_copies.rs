@@ -14,8 +14,8 @@ use protocol::calls::question::IsDecoded;
 use protocol::calls::report::GetStatus;
 use protocol::{Committee, Credits, Form, Profile, REPLICAS, ReplicaId, SectorId};
 use rig::{
-    BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for,
-    wait_for_some,
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, stand_in,
+    wait_for, wait_for_some,
 };
 use tokio::io::{
     AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional,
@@ -117,7 +117,7 @@ async fn a_file_that_is_rewritten_during_put_does_not_replace_the_saved_version(
 
 #[tokio::test]
 async fn get_spares_pipes_and_drafts_and_writes_no_more_than_the_receipt_is_for() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     put(&rig, "file").await;
     Ran::of(rig.command("mkfifo").arg("pipe")).await.ok();
     rig.cli(["get", "s3://lab/file", "pipe"]).await.fails_with("is left alone");
@@ -202,7 +202,7 @@ async fn wait_sealed_after<T>(
     before: impl AsyncFnOnce(&Rig) -> T,
     meanwhile: impl AsyncFnOnce(&Rig, T),
 ) -> String {
-    let (rig, put) = (three_nodes().start().await, ["put", "in", "s3://lab/", "--wait-sealed"]);
+    let (rig, put) = (stand_in().await, ["put", "in", "s3://lab/", "--wait-sealed"]);
     fs::create_dir(rig.path("in")).unwrap();
     fs::write(rig.path("in/old"), "first").unwrap();
     rig.cli(put).await.ok();
@@ -285,7 +285,7 @@ async fn wait_sealed_does_not_excuse_an_added_file_for_ending_like_a_receipt() {
 
 #[tokio::test]
 async fn wait_sealed_does_not_take_its_own_receipts_for_added_files() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     fs::create_dir(rig.path("in")).unwrap();
     fs::write(rig.path("in/file"), "bytes").unwrap();
     rig.cli(["put", "in", "s3://lab/", "--wait-sealed", "--receipts=./in/receipts"]).await.ok();

@@ -5,7 +5,7 @@ use client::s3::S3Error;
 use gateway::{Tenants, Usage};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Credits, SectorId};
-use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, stand_in, wait_for};
 
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
@@ -63,28 +63,28 @@ async fn objects_behave_as_in_s3() {
 
 #[tokio::test]
 async fn tags_behave_as_in_s3_and_every_error_has_a_message() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     tokio::join!(boto(&rig, "tags"), boto(&rig, "messages"));
 }
 
 #[tokio::test]
 async fn whatever_a_request_asks_for_is_honoured_or_refused() {
-    boto(&Setup::default().start().await, "understood").await;
+    boto(&stand_in().await, "understood").await;
 }
 
 #[tokio::test]
 async fn answers_have_s3_s_spelling_order_and_fields() {
-    boto(&Setup::default().start().await, "answers").await;
+    boto(&stand_in().await, "answers").await;
 }
 
 #[tokio::test]
 async fn the_values_that_s3_takes_mean_the_same_here() {
-    boto(&Setup::default().start().await, "values").await;
+    boto(&stand_in().await, "values").await;
 }
 
 #[tokio::test]
 async fn a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not() {
-    let rig = Setup::default().start().await;
+    let rig = stand_in().await;
     boto(&rig, "hosts.Unnamed").await;
     let names = ["data.lab.test", "lab.test"].map(String::from).into();
     rig.gateways()[0].reconfigure(|it: &mut gateway::Config| it.host_names = names).await;
@@ -94,7 +94,7 @@ async fn a_host_that_names_a_bucket_is_refused_and_an_endpoint_is_not() {
 
 #[tokio::test]
 async fn the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket() {
-    let rig = three_nodes().start().await;
+    let rig = stand_in().await;
     let root = tls::certify(&rig, "data.lab.test").await.certificate_file;
     let endpoint = tls::serve(&rig, "data.lab.test").await;
     let mut python = python(&rig);
@@ -104,7 +104,7 @@ async fn the_name_in_the_gateway_s_certificate_is_not_taken_for_a_bucket() {
 
 #[tokio::test]
 async fn a_presigned_url_allows_only_the_operation_that_was_signed() {
-    boto(&Setup::default().start().await, "presigned").await;
+    boto(&stand_in().await, "presigned").await;
 }
 
 #[tokio::test]
@@ -116,7 +116,7 @@ async fn a_request_costs_little_before_its_signature_is_checked() {
 
 #[tokio::test]
 async fn many_keys_of_metadata_and_an_accented_download_name_are_taken() {
-    boto(&Setup::default().start().await, "many_headers").await;
+    boto(&stand_in().await, "many_headers").await;
 }
 
 #[tokio::test]
