@@ -21,7 +21,9 @@ async fn evict_one() -> (Rig, Bytes, Vec<Process>) {
     node.kill().await;
     rig.add_node("elsewhere").await;
     wait_until_replaced(&rig, node).await;
-    rig.cli(["treasury", "evict", &node.id.to_string()]).await.ok();
+    // Two strikes can come, and be repaired, in less than the window of silence that this takes.
+    let evict = ["treasury", "evict", &node.id.to_string()];
+    wait_for("an eviction", async || rig.cli(evict).await.succeeded).await;
     wait_for("it to go", async || rig.status().await.nodes.iter().all(|it| it.id != node.id)).await;
     rig.gateways()[0].restart().await;
     rig.wait_for_gateway().await;
