@@ -437,7 +437,7 @@ These are fixed, or went with the code that had them:
 - [`rm` at a lab's old shard marked its receipts from the new one](bug-rm-marked-another-shards-receipt.md)
 - [A node kept a rotten certificate in place of a sound one](bug-rotten-certificate-was-kept.md)
 - [s3cmd got a listing that lacked files, and deleted their last copies](bug-s3cmd-got-a-short-listing.md)
-- [`put` at a new shard can fail for a file that was just saved at the old](bug-shards-number-versions-apart.md)
+- [`put` at a new shard failed for a file that was just saved at the old](bug-shards-number-versions-apart.md)
 - [A stale gateway made `get` forget a deletion](bug-stale-gateway-erased-a-mark.md)
 - [Readers stopped asking a departed node once it was a member again](bug-taken-back-node-was-not-asked.md)
 - [Three results that had no explanation](bug-unexplained-charges.md)
@@ -474,3 +474,6 @@ These are fixed, or went with the code that had them:
 - [A gateway has all of its history, or serves nothing](complete-or-closed.md)
 - [Revoked keys stay revoked](revoked-keys.md)
 - [Forgiving one outage in each window](forgiving-an-outage.md)
+- [Testing a lab's commands against a stand-in](commands-on-a-stand-in.md)
+- [`put` took 0.9 GB for 14,000 small files](bug-memory-of-put.md)
+- [Standard output, dry runs, and settings that commands ignored](commands-keep-their-word.md)
