@@ -25,6 +25,8 @@ struct clock {
     int64_t wall_ahead_ns;  // of the monotonic clock
     _Atomic int64_t last;   // the index of the latest beat
     struct beat beats[MAX_BEATS];
+    // There will be no more beats. What the test has left running keeps the real pace, so that it can end.
+    _Atomic int has_ended;
 };
 
 static inline int64_t ns_of(struct timespec time) { return time.tv_sec * NS_PER_S + time.tv_nsec; }

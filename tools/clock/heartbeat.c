@@ -78,6 +78,7 @@ int main(int count, char **words) {
         sigprocmask(SIG_BLOCK, &all, NULL);
         closefrom(0);
         beat_while_alive(clock, test);
+        clock->has_ended = 1;
         return unlink(clock_path) || unlink(library_path) || rmdir(folder);
     }
     setenv(CLOCK_VARIABLE, clock_path, 1);

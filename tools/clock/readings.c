@@ -24,8 +24,9 @@ struct beat present(void) {
         NEXT(clock_gettime)(CLOCK_MONOTONIC, &real);
         int64_t real_ns = ns_of(real);
         if (!test_clock) return (struct beat){real_ns, real_ns};
-        if (last == test_clock->last)
-            return (struct beat){real_ns, shown_after(test_clock->beats[last], real_ns)};
+        struct beat beat = test_clock->beats[last];
+        int64_t shown_ns = test_clock->has_ended ? beat.shown_ns + real_ns - beat.real_ns : shown_after(beat, real_ns);
+        if (last == test_clock->last) return (struct beat){real_ns, shown_ns};
     }
 }
 

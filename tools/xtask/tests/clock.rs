@@ -23,17 +23,22 @@ const PYTHON_WAITS: [&str; 4] = [
     "select.epoll().poll(1)",
 ];
 
+fn heartbeat() -> Command {
+    let mut command = Command::new(format!("{BUILT}/heartbeat"));
+    // It must start on the real clock.
+    command.arg(format!("{BUILT}/shim.so")).env_remove("LD_PRELOAD").env_remove("TEST_CLOCK");
+    command
+}
+
 /// Runs the calling test again on a clock of its own, where it does `work`. When that calls
 /// [`ask_for_the_stall`], `signal` stops it for [`STALL`].
 fn stalled(signal: fn(Pid, Signal) -> rustix::io::Result<()>, work: impl FnOnce()) {
     if env::var_os(INSIDE).is_some() {
         return work();
     }
-    let mut command = Command::new(format!("{BUILT}/heartbeat"));
-    command.arg(format!("{BUILT}/shim.so")).arg(env::current_exe().unwrap());
+    let mut command = heartbeat();
+    command.arg(env::current_exe().unwrap());
     command.args(["--exact", "--nocapture", thread::current().name().unwrap()]).env(INSIDE, "");
-    // The heartbeat must start on the real clock.
-    command.env_remove("LD_PRELOAD").env_remove("TEST_CLOCK");
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut child = command.spawn().expect("run tools/clock/build first");
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
@@ -111,4 +116,12 @@ fn a_process_that_is_paused_alone_sees_the_pause() {
         // Its clock and ours may be held up at different moments.
         assert!(began.elapsed() > STALL / 3);
     });
+}
+
+#[test]
+fn time_passes_for_a_process_that_outlives_its_test() {
+    let began = Instant::now();
+    let left_behind = heartbeat().args(["sh", "-c", "(sleep 1; echo woke) & sleep 0.5"]).output();
+    assert_eq!(left_behind.unwrap().stdout, b"woke\n");
+    assert!(began.elapsed() < WAIT * 60);
 }
