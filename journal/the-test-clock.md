@@ -24,7 +24,21 @@ So it does not matter who wakes first after a stall, and a stall of 3 s shows as
 
 - Go's programs (rclone, restic, mc and s5cmd) do not call the C library, and keep the real time. So do the kernel's own timers, such as TCP's and that of `timeout`, and `select`.
 - A file time that a test sets a few seconds into the future can read back differently once the real clock has passed it.
-- The clock also slows when a test's own cores are so crowded that the heartbeat waits 10 ms for one. It does not slow merely because they are all busy, so work that needs a whole core still needs cores of its own.
+- Crowded cores do not slow the clock, because Linux serves a thread that mostly sleeps at once. So work that needs a whole core still needs cores of its own.
 - Four tests keep the real clock, because they race a real seal, which would go on while the clock was held up by another core. `.config/nextest.toml` names them. A stall can still fail them.
 
 `cargo xtask test --stall-every=60` stops the other tests, with all that they have started, for 3 s in every minute.
+
+## What we got wrong, and what we rejected
+
+- **The first version showed a stall as 76 ms.** A node in a test with slots of 50 ms then refused a lane, on cores that were also crowded. Nodes compare a seal's duration with its processor time, so either could have been the cause.
+- **The first version froze whatever a test left running,** since the heartbeat ended with the test. Such a process now gets the real pace back.
+- **We expected crowding to slow the clock.** It kept the real pace while computing tests got an eighth of a core.
+
+A heartbeat of lower priority does slow the clock on crowded cores. These are its paces with six networks on four cores, beside other people's compilers:
+
+| the heartbeat's nice value | 0 | 14 | 19 |
+|---|---|---|---|
+| the clock's pace | 1.0 | 0.88 to 0.98 | 0.52 to 0.85 |
+
+We kept 0. A test whose own load fills its cores would otherwise stretch its own deadlines, and so be weaker. With 19, the networks also used a quarter less of the cores.
