@@ -316,7 +316,8 @@ async fn a_tail_that_is_damaged_on_all_its_holders_floods_no_log_and_is_sealed_o
 
 #[tokio::test]
 async fn a_term_that_ends_while_all_is_tail_frees_the_pads_the_disks_and_the_escrow() {
-    let profile = Profile { open_windows: 2, term_windows: 2, ..small_profile() };
+    let profile =
+        Profile { open_windows: 2, term_windows: 2, redeem_windows: 2, ..small_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
     rig.gateways()[0].stop().await;
     let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
