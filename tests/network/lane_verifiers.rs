@@ -283,10 +283,20 @@ async fn lane_with_a_receipt(scene: &Scene) -> (LaneTerms, MaskBatch) {
 
 #[tokio::test]
 async fn verifiers_that_are_all_killed_sign_the_same_receipt_again_and_no_fork() {
+    assert_they_sign_the_same_receipt_again(|_| ()).await;
+}
+
+#[tokio::test]
+async fn so_do_verifiers_that_are_all_rebooted() {
+    assert_they_sign_the_same_receipt_again(reboot_verifiers).await;
+}
+
+async fn assert_they_sign_the_same_receipt_again(meanwhile: fn(&Rig)) {
     let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
     let (payer, verifiers) = (&scene.payer, scene.rig.verifiers());
     let (terms, first) = lane_with_a_receipt(&scene).await;
     join_all(verifiers.iter().map(Process::kill)).await;
+    meanwhile(&scene.rig);
     let commits = payer.send(&terms, &first).await.unwrap();
     join_all(verifiers.iter().map(Process::restart)).await;
     join_all(verifiers.iter().map(|it| wait_until_it_answers(&scene.rig, it))).await;
