@@ -122,8 +122,12 @@ fn actions(
         owner: payer().public(),
         segment_bytes: seal.segment_bytes() as u32,
         contents: Contents::Batch(lane.place(batch)),
-        replicas: commitments
-            .map(|commitment| SavedReplica { node, number: first, commitment, form: Form::Masked }),
+        replicas: commitments.map(|commitment| SavedReplica {
+            node,
+            number: first,
+            commitment,
+            form: Form::Masked,
+        }),
         ends: Window(count),
         contacts: Vec::new(),
     };
