@@ -206,6 +206,20 @@ async fn a_read_fails_rather_than_leave_out_tags_or_a_lock_that_are_in_doubt() {
     gateway::run_sql(&rig.gateways()[0].config(), doubt_all).unwrap();
     let get_tags = ["get-object-tagging", "--key=tagged"];
     wait_for("the doubt", async || !api(&get_tags).await.succeeded).await;
+
+    // Nobody can confirm them in read-only mode, so there the files can be read.
+    let gateway = &rig.gateways()[0];
+    gateway.reconfigure(|it: &mut gateway::Config| it.read_only = true).await;
+    for key in ["tagged", "held"] {
+        assert!(first_answer(&rig.s3(), key).await.is_some());
+    }
+    let get_hold = ["get-object-legal-hold", "--key=held"];
+    for refusal in join_all([api(&get_tags), api(&get_hold)]).await {
+        refusal.fails_with("cannot be sure");
+    }
+    gateway.reconfigure(|it: &mut gateway::Config| it.read_only = false).await;
+    rig.wait_for_gateway().await;
+
     for (key, change) in [("tagged", tag), ("held", hold)] {
         assert_refused(rig.read(key).await, (503, "ServiceUnavailable"));
         api(&change).await.ok();

@@ -66,6 +66,11 @@ macro_rules! describe {
             modified_since: &input.if_modified_since,
             unmodified_since: &input.if_unmodified_since,
         };
+        // Without their count, the file would seem to have no tags. In read-only mode nobody could
+        // confirm them, so it gets the last that was known.
+        if !$api.store.reads.is_read_only() {
+            found.check_tags()?;
+        }
         let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
         headers.extend($api.lock_headers(Caller::of(&$request.extensions)?, &found).await?);
         headers.extend(encryption::confirmation(&$request.headers));
@@ -281,8 +286,6 @@ impl Found {
     fn headers(&self, request: &Sent) -> S3Result<HeaderMap> {
         let mut headers = headers::restore(&self.file.headers);
         quirks::mend_our_old_mode(&request.headers, &self.file.headers, &mut headers);
-        // Without their count, the file would seem to have no tags.
-        self.check_tags()?;
         if !self.file.tags.is_empty() {
             headers.insert("x-amz-tagging-count", self.file.tags.len().into());
         }

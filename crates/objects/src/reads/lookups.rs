@@ -70,14 +70,13 @@ impl Reads {
         Ok(self.catalogue.lock(file).await?)
     }
 
-    /// Fails if the removal of one of these versions' locks may have ended before a rebuild. In
-    /// read-only mode nobody could confirm the lock, and so the file could never be read.
+    /// Fails if the removal of one of these versions' locks may have ended before a rebuild.
     async fn check_locks(&self, files: Vec<Serial>) -> Result<(), Failure> {
         match self.catalogue.first_lock_in_doubt(files).await? {
-            Some(version) if !self.is_read_only => {
+            Some(version) => {
                 Err(Failure::LockInDoubt { key: self.key_of(version).await?, version })
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 

@@ -13,6 +13,7 @@ use catalogue::{Catalogue, CatalogueError, Page, Query, Term, Version};
 use client::{ReadCache, Reader};
 use futures::{StreamExt, TryStreamExt, stream};
 use metadata::Rent;
+use metadata::lock::Lock;
 use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use prometheus_client::registry::Registry;
@@ -124,10 +125,23 @@ impl Reads {
         self.check_buckets(&bucket.tenant, Some(&bucket.name), |_| true).await
     }
 
-    /// Fails if a later change to a version's tags may have been lost. In read-only mode nobody could
-    /// confirm them, and so the file could never be read.
+    /// Fails if a later change to a version's tags may have been lost.
     pub fn check_tags(&self, version: &Version) -> Result<(), Failure> {
-        (self.is_read_only || !self.doubts_tags(version)).then_some(()).ok_or(Failure::TagsInDoubt)
+        (!self.doubts_tags(version)).then_some(()).ok_or(Failure::TagsInDoubt)
+    }
+
+    /// Like [`Reads::lock`], for the headers of a read. In read-only mode nobody could confirm a lock
+    /// that is in doubt, so the read goes ahead with what was last known.
+    pub async fn lock_for_a_read(&self, version: Serial) -> Result<Lock, Failure> {
+        if self.is_read_only {
+            Ok(self.catalogue.lock(version).await?)
+        } else {
+            self.lock(version).await
+        }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
     }
 
     pub async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
