@@ -176,8 +176,10 @@ impl<'a> ReadBack<'a> {
     }
 }
 
+/// Their bucket also has the deletions that hide old copies.
 fn is_usage(claim: &Claim) -> bool {
-    Name::of(&claim.entry.label).bucket == Name::of_usage(Window(0)).bucket
+    claim.entry.content.is_some()
+        && Name::of(&claim.entry.label).bucket == Name::of_usage(Window(0)).bucket
 }
 
 fn unless_general(error: RecoverError) -> Result<RecoverError, Interrupted> {
