@@ -1,5 +1,6 @@
 //! A gateway that lacks part of its history serves nothing. It keeps its files, and says why it waits.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ const SECTORS_NAMED: usize = 20;
 pub(super) struct Obstacles {
     unread: Mutex<Vec<SectorId>>,
     unread_count: Gauge,
+    /// For each sector that this run has tried, the one whose nodes failed it. Its entries may share
+    /// pieces that lie elsewhere.
+    causes: Mutex<BTreeMap<SectorId, SectorId>>,
     other: Mutex<Option<String>>,
 }
 
@@ -34,7 +38,13 @@ impl Obstacles {
         obstacles
     }
 
+    pub(super) fn note_cause(&self, unread: SectorId, cause: SectorId) {
+        lock(&self.causes).insert(unread, cause);
+    }
+
     pub(super) fn set_unread(&self, sectors: Vec<SectorId>) {
+        let cause = |sector| lock(&self.causes).get(&sector).copied().unwrap_or(sector);
+        let sectors = Vec::from_iter(BTreeSet::from_iter(sectors.into_iter().map(cause)));
         self.unread_count.set(sectors.len() as i64);
         *lock(&self.unread) = sectors;
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use archive::{Floors, Found, RecoverError};
 use catalogue::{Gap, Statement};
+use client::ReadError;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use metadata::names::Name;
 use protocol::{Claim, Place, Receipt, SectorId, Window};
@@ -122,8 +123,13 @@ impl<'a> ReadBack<'a> {
             tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
         }
         if let Some((_, error)) = awaited.first() {
+            let cause = match error {
+                RecoverError::Read(ReadError::Unavailable { sector, .. }) => *sector,
+                _ => sector,
+            };
+            self.owner.obstacles.note_cause(sector, cause);
             tracing::warn!(
-                %sector, %error,
+                sector = %cause, needed_by = %sector, %error,
                 "cannot read all the names in a sector, and will try again. If it is lost for \
                  good, name it in `lost_sectors`, and evict each of its nodes that is gone"
             );

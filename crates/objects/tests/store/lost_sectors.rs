@@ -122,6 +122,20 @@ async fn it_does_not_for_a_read_that_failed_because_they_went_away() {
 }
 
 #[tokio::test]
+async fn a_closed_gateway_names_the_sector_of_a_dark_source_and_not_that_of_its_copy() {
+    let (standin, folder) = start(3).await;
+    let [home, backup] = ["gateway", "backup"].map(|name| folder.path().join(name));
+    let source = save_a_source(&standin, &home).await;
+    let sector = source.claim.record.place.sector;
+    run(&standin, &home, async |_| ()).await;
+    copy_files(&home, &backup);
+    replace_with_a_copy(&standin, &home, source).await;
+    take_away(&standin, sector);
+    let why = why_closed(&standin, options_in(&backup)).await;
+    assert!(why.contains(&format!("({sector})")), "{why}");
+}
+
+#[tokio::test]
 async fn a_second_loss_in_that_sector_undoes_no_later_copy() {
     let (standin, folder) = start(3).await;
     let source = give_up_a_source_once(&standin, folder.path()).await;
