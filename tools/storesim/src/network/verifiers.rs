@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ledger::{Answers, Ledger};
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::history::{HasBlock, ShowStamp};
+use protocol::calls::lanes::StrandedAt;
 use protocol::calls::lanes::{Commit, EndOfLane, TermsOf};
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, IsDecoded, LeaseOf, Locate, LossesOf, Now, OutcomeOf, Question,
@@ -102,6 +103,7 @@ impl Verifiers {
             question::<StatusOf>,
             question::<TermsOf>,
             question::<EndOfLane>,
+            question::<StrandedAt>,
         ];
         (questions.into_iter().find_map(|question| question(ledger, request)))
             .or_else(|| request.serve(submit))
