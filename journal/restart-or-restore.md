@@ -22,6 +22,17 @@
 | Let the note expire | A crash at night would need an operator in the morning |
 | Have the devnet delete the notes | Nothing runs when its folder is removed. Each note names its key file, and any verifier that starts deletes those whose file is gone |
 
+**A second wrong guess.** We took the note to be in no backup. But tar, restic and borg take `/dev/shm` with the rest of `/` unless they are told not to. An independent tester, a model, restored a site with its notes while five of eight nodes were away. The ledger forked, and a receipted file was lost.
+A note now names the boot, its file's device and inode, and the second in which it was written. It vouches only if the file's ctime is within one of that second. The kernel sets a ctime at every change and no call can choose it, so a restore in place on the same boot fails too, unless it comes within about two seconds of the write that was backed up or the clock is set back to it.
+
+| rejected | why |
+|---|---|
+| Only the boot and the inode | `cp` and `rsync --inplace` write into the file that is there |
+| A new file for each write | It needs no clock, but each write would lock a folder that the whole machine shares |
+| The kernel's keyring | Containers commonly forbid its calls |
+
+The price is that a `chown` of the note, or a crash just after a write that was held up for over a second, counts as a reboot.
+
 **A snapshot with memory.** A verifier that is resumed so goes on with the same run, and used to ignore that run's marks when it looked for lost votes in lanes. Comparing counts would miss a verifier that has made as many other writes since. So it gives up its journal for any mark of its run that is not among the 4,096 which it remembers, unless the mark is older than those.
 
 **The cost.** Each block takes two writes to memory, and each write of the journal one. That has not been timed.

@@ -6,24 +6,30 @@
 //! and inherits all that the witnesses had settled.
 //!
 //! A note that is missing, torn or different costs only the wait for witnesses. One that is out of date
-//! could vouch for an old disk, so a note that cannot be brought up to date is erased.
+//! could vouch for an old disk, so a note that cannot be brought up to date is erased. A backup of
+//! files can bring an old note back with its disk, so a note vouches only in the file that it was written to.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 use consensus::Attestation;
 use daemon::lock;
 use protocol::{LaneId, NetworkKey, PublicKey};
 use rustix::fs::{FsWord, OFlags};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 const MEMORY: &str = "/dev/shm";
 const PREFIX: &str = "lanternvault-verifier-";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+
+/// Empty where a sandbox hides it. The rest of an [`Origin`] then has to do.
+static BOOT: LazyLock<Vec<u8>> =
+    LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// Where this verifier keeps its note. It goes by the key, so that a run on any copy of the folders
 /// outdates all other copies.
@@ -51,6 +57,33 @@ struct Note {
     writes: u64,
     /// The lanes in which votes may have been lost before the note was begun. `None` is all of them.
     doubted_lanes: Option<BTreeSet<LaneId>>,
+}
+
+/// Where and when a note was written, which tells it from a copy.
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    boot: Vec<u8>,
+    device: u64,
+    inode: u64,
+    /// A restore in place keeps all of the above. But it moves the file's ctime, which no tool can set.
+    unix_second: i64,
+}
+
+impl Origin {
+    /// Both times come straight from the kernel, so that a preloaded library cannot shift just one.
+    fn of_a_write_to(file: &File) -> io::Result<Self> {
+        let stat = rustix::fs::fstat(file)?;
+        let unix_second = clock_gettime(ClockId::Realtime).tv_sec;
+        Ok(Self { boot: BOOT.clone(), device: stat.st_dev, inode: stat.st_ino, unix_second })
+    }
+
+    fn is_last_write_to(&self, file: &File) -> bool {
+        // The kernel reads its own clock for the write, perhaps on the other side of a full second.
+        rustix::fs::fstat(file).is_ok_and(|stat| {
+            (&self.boot, self.device, self.inode) == (&*BOOT, stat.st_dev, stat.st_ino)
+                && self.unix_second.abs_diff(stat.st_ctime) <= 1
+        })
+    }
 }
 
 pub(crate) struct Continuity {
@@ -87,13 +120,20 @@ impl Continuity {
         });
         let (file, state) = (file.ok(), state_of(disk.watermark));
         let found = file.as_ref().and_then(read);
-        let was_put_back = found.as_ref().is_some_and(|note| {
+        let was_put_back = found.as_ref().is_some_and(|(_, note)| {
             state.0 < note.states[0].0
                 || (disk.journal == note.journal && disk.writes < note.writes)
         });
         if was_put_back {
             tracing::warn!("`secrets_dir` is older than this verifier left it on this machine");
         }
+        let found = found.and_then(|(origin, note)| {
+            let is_original = file.as_ref().is_some_and(|file| origin.is_last_write_to(file));
+            if !is_original {
+                tracing::warn!(?path, "it ignores its note, which was restored or changed");
+            }
+            is_original.then_some(note)
+        });
         // A write to the journal is noted after it is made, and before anything rests on it.
         let found = found.filter(|note| {
             note.states.contains(&state)
@@ -191,7 +231,7 @@ impl State {
             Some(file) if file.metadata().is_ok_and(|it| it.nlink() > 0) => file,
             _ => open(path, true)?,
         };
-        let body = codec::encode(&self.note);
+        let body = codec::encode(&(Origin::of_a_write_to(&file)?, &self.note));
         let length = (body.len() as u64).to_le_bytes();
         let bytes = [&length[..], blake3::hash(&body).as_bytes(), &body].concat();
         self.file.insert(file).write_all_at(&bytes, 0)
@@ -206,7 +246,8 @@ impl State {
 /// Deletes this user's notes of verifiers whose keys are gone, as a devnet's are with its folder.
 pub(crate) fn remove_litter() {
     for entry in fs::read_dir(MEMORY).into_iter().flatten().flatten() {
-        let is_gone = |note: Note| note.key_file.try_exists().is_ok_and(|exists| !exists);
+        let is_gone =
+            |(_, note): (Origin, Note)| note.key_file.try_exists().is_ok_and(|exists| !exists);
         if entry.file_name().to_string_lossy().starts_with(PREFIX)
             && open(&entry.path(), false).ok().as_ref().and_then(read).is_some_and(is_gone)
         {
@@ -232,7 +273,7 @@ fn open(path: &Path, create: bool) -> io::Result<File> {
     is_ours.then_some(file).ok_or_else(|| io::Error::other("it belongs to another user"))
 }
 
-fn read(mut file: &File) -> Option<Note> {
+fn read(mut file: &File) -> Option<(Origin, Note)> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes).ok()?;
     let (length, rest) = bytes.split_first_chunk()?;

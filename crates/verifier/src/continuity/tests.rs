@@ -120,6 +120,36 @@ fn a_damaged_note_vouches_for_nothing_and_a_deleted_one_is_written_again() {
 }
 
 #[test]
+fn a_copy_of_a_note_vouches_for_nothing() {
+    let machine = Machine::after_a_run_to(10, 5);
+    let backup = NamedTempFile::new_in(MEMORY).unwrap();
+    fs::copy(&machine.note, &backup).unwrap();
+    answer_from(&machine.start(10, 5), 11);
+    backup.persist(&machine.note).unwrap();
+    let run = machine.start(10, 5);
+    assert!(!run.is_unbroken() && run.doubts(LANE));
+}
+
+#[test]
+fn nor_does_one_that_is_restored_in_place_with_its_times() {
+    let machine = Machine::after_a_run_to(10, 5);
+    let file = File::options().write(true).open(&machine.note).unwrap();
+    let changed = || rustix::fs::fstat(&file).unwrap().st_ctime;
+    let (backup, backed_up) = (fs::read(&machine.note).unwrap(), changed());
+    let modified = file.metadata().unwrap().modified().unwrap();
+    let run = machine.start(10, 5);
+    while changed() <= backed_up + 2 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        answer_from(&run, 11);
+    }
+    assert!(machine.start(11, 5).is_unbroken());
+    file.write_all_at(&backup, 0).unwrap();
+    file.set_modified(modified).unwrap();
+    let run = machine.start(10, 5);
+    assert!(!run.is_unbroken() && run.doubts(LANE));
+}
+
+#[test]
 fn a_note_is_removed_once_its_verifiers_key_is_gone() {
     let [kept, gone] = [(); 2].map(|()| Machine::after_a_run_to(10, 5));
     drop(gone.key_file);
