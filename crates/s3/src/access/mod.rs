@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering;
 use hyper::Method;
 use hyper::header::ORIGIN;
 use metadata::names::Bucket;
+use objects::Failure;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
@@ -72,6 +73,10 @@ impl Api {
     }
 
     async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
+        let on_file = self.store.roster.now().map_err(Failure::from)?;
+        let signer = &on_file.holder(id).ok_or_else(super::unknown_key)?.tenant;
+        // A read is dropped where it stands if the lease is not confirmed, and must still be logged.
+        let own_log = scopeguard::guard((), |()| visit.attribute(signer, attempt));
         let tenants = self.store.accounts.tenants().await?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
@@ -81,8 +86,6 @@ impl Api {
         let caller =
             Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
-        // A read is dropped where it stands if the lease is not confirmed, and must still be logged.
-        let own_log = scopeguard::guard((), |()| visit.attribute(&caller.tenant, attempt));
         // The owner's log must not show another tenant's key.
         let is_for_another = match &bucket {
             Ok(Some(own)) => self.is_for_another_tenant(own, attempt, visit).await,
