@@ -56,6 +56,11 @@ pub fn run_with_gang(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_gang())
 }
 
+/// Runs one seed with a gang that goes on faking outages for several windows.
+pub fn run_with_lasting_gang(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_lasting_gang())
+}
+
 /// Runs one seed with a long outage of a node, maintenance, and redemption.
 pub fn run_with_outages(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_outages())

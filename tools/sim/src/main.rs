@@ -30,6 +30,9 @@ struct Options {
     /// Have over three quarters of the nodes fall silent whenever one is asked for what it lacks.
     #[arg(long, conflicts_with = "flapping")]
     gang: bool,
+    /// Have that gang go on for several windows, long after the storm.
+    #[arg(long, requires = "gang", conflicts_with = "describe")]
+    lasting: bool,
     /// Have a node down for long, nodes and cheaters announce maintenance, and all redeem their copies.
     #[arg(long, conflicts_with_all = ["flapping", "gang"])]
     outages: bool,
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     }
     let run = if options.flapping { sim::run_with_flapping } else { sim::run };
     let run = if options.gang { sim::run_with_gang } else { run };
+    let run = if options.lasting { sim::run_with_lasting_gang } else { run };
     let run = if options.outages { sim::run_with_outages } else { run };
     let run = if options.lane { sim::run_lane_attack } else { run };
     let run = if options.debtor { sim::run_with_debtor } else { run };

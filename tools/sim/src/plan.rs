@@ -94,6 +94,11 @@ impl Plan {
         self
     }
 
+    /// The usual storm is hardly longer than the one outage that a window forgives. This gang outlasts it.
+    pub(crate) fn with_lasting_gang(self) -> Self {
+        Self { calm_from: LONG_STORM_END, ..self.with_gang() }
+    }
+
     /// The same storm, while over three quarters of the nodes cover for one of them.
     pub(crate) fn with_gang(mut self) -> Self {
         let luck = &mut Luck::new(self.seed, "gang");
