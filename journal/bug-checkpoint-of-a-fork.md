@@ -62,7 +62,10 @@ The verifiers that are left in a halt may never get the catalogue's last blocks.
 
 **The cost.** A start takes one more round trip, and the catalogue has one more column, which is written every eight slots.
 
-**What remains.** Verifiers cannot tell if they run release 0.2, have deleted the blocks of that height, or have since passed a handover that began a new chain. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.
+A verifier that has deleted the block of that height, or has passed a handover, now answers from its fingerprint. The test is `nor_does_one_whose_blocks_the_verifiers_have_deleted`.
+
+**What remains.** A verifier that has neither the block nor its fingerprint still says yes, and f+1 such answers are believed. If it said nothing, a gateway would refuse every catalogue that is older than the fingerprints, including a true one that was stopped for the verifiers' upgrade. That needs a third answer, and a way for the operator to vouch for a catalogue, and neither has been built.
+So verifiers cannot tell if they run release 0.2, or if the block is older than their fingerprints. Nor can a catalogue that release 0.2 ran on the fork. Then the guide's step is still the only guard.
 `a_catalogue_of_a_fork_hides_no_file_although_the_verifiers_cannot_tell` is expected to fail.
 
 With the fix, every check of the gateway's answers held in `promises unwiped`. Two checks still objected that the ledger went back, which the scenario itself forces. They now judge the fork and the true ledger each by itself.

@@ -472,6 +472,39 @@ async fn nor_does_one_that_is_as_its_gateway_left_it() {
     assert!(!gateway.log().contains("so reads are served"), "it serves from the fork's catalogue");
 }
 
+#[tokio::test]
+async fn nor_does_one_whose_blocks_the_verifiers_have_deleted() {
+    let rig = three_nodes().start().await;
+    let (verifiers, gateway) = (rig.verifiers(), &rig.gateways()[0]);
+    let keep_none = |config: &mut verifier::Config| config.keep_blocks = Some(0);
+    rig.save("file", &random_bytes(1000)).await;
+    let early = marks_of(&rig, gateway)[0].statement;
+    hurry_checkpoints(&rig, keep_none).await;
+    // Blocks are deleted 256 at a time.
+    let later = early.height as f64 + 512.0;
+    let is_past = async || verifiers[0].metric("verifier_height").await > later;
+    wait_for("a later section of blocks", is_past).await;
+    back_up(&rig).await;
+    wait_until_first_blocks_are_gone(&rig).await;
+
+    let start_from = async |block| {
+        let blocks = vec![HasBlock { height: early.height, block }; verifiers.len()];
+        let blocks = hex::encode(codec::encode(&blocks));
+        let sql = format!("UPDATE head SET last_blocks = x'{blocks}'");
+        rig.restart_gateway(|it| gateway::run_sql(&it.config(), &sql).unwrap()).await;
+    };
+    let starts = || gateway.log().matches("caught up, and serving").count();
+    let before = starts();
+    start_from([1; 32]).await;
+    let refuses = async || {
+        assert_eq!(starts(), before, "it serves from the fork's catalogue");
+        gateway.log().contains("this catalogue ran on a fork")
+    };
+    wait_for("the gateway to refuse its catalogue", refuses).await;
+    start_from(early.block).await;
+    wait_for("it to serve from one of the true ledger", async || starts() > before).await;
+}
+
 /// Closes the sectors of a gateway that is stopped.
 async fn close_all_sectors(rig: &Rig) {
     let config: gateway::Config = rig.gateways()[0].config();

@@ -12,7 +12,10 @@ pub(super) async fn has_block(desk: Arc<Desk>, caller: PublicKey, asked: HasBloc
     let head =
         desk.wait_for(&ration, |it| (it.ledger.height() >= asked.height).then(|| it.clone()));
     let (head, _turn) = (head.await?, ration.working.acquire().await);
-    Some(head.block_digest(asked.height).await.is_none_or(|ours| ours == asked.block))
+    Some(match head.block_digest(asked.height).await {
+        Some(ours) => ours == asked.block,
+        None => !desk.shared.fingerprints.contradicts(asked.height, &asked.block),
+    })
 }
 
 /// The signature is for the gateway to check, since only it acts on a stamp.

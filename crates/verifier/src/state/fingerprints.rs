@@ -41,6 +41,11 @@ impl Fingerprints {
         Some(found).filter(|it| *it != Fingerprint::default())
     }
 
+    /// Whether we are known to have executed another block at that height.
+    pub(crate) fn contradicts(&self, height: u64, digest: &[u8; 32]) -> bool {
+        self.get(height).is_some_and(|ours| ours != fingerprint(digest))
+    }
+
     pub(crate) fn set(&self, height: u64, digest: &[u8; 32]) -> Result<(), FileError> {
         let ((path, offset), mut open) = (self.place(height), lock(&self.open));
         let mut write = || {
