@@ -447,7 +447,7 @@ These are fixed, or went with the code that had them:
 - [An aborted upload was listed again once a sector was given up](bug-upload-returned-with-a-lost-sector.md)
 - [A gateway on a copy of the tenants' folder takes over when the others stop](open-copy-takes-over.md)
 - [A read by version shows no tags and no lock while a sector is unread](open-headers-while-unread.md)
-- [A fork's usage file outlives its catalogue](open-usage-of-a-fork.md)
+- [A fork's usage file outlived its catalogue](open-usage-of-a-fork.md)
 - [Tests that had been made weaker, and what restoring them showed](restored-tests.md)
 - [What all the fixes since release 0.2.0 cost](what-the-fixes-cost.md)
 - [Accepting the deletion of a trial copy drops the live file from restores](bug-trial-copy.md)

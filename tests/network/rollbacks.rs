@@ -12,6 +12,7 @@ use protocol::calls::question::{Locate, Now, SectorsOf};
 use protocol::calls::witness::{Awaited, ListAwaited, LogMark};
 use protocol::{Action, Committee, Peer, SecretKey, SectorId, Signed};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use serde_json::Value;
 use verifier::resume::NotRestored;
 
 use crate::backups::{back_up, hurry_checkpoints, wait_until_first_blocks_are_gone};
@@ -503,6 +504,46 @@ async fn nor_does_one_whose_blocks_the_verifiers_have_deleted() {
     wait_for("the gateway to refuse its catalogue", refuses).await;
     start_from(early.block).await;
     wait_for("it to serve from one of the true ledger", async || starts() > before).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_takes_no_charge_from_a_usage_file_whose_blocks_are_off_the_log() {
+    const LOST_FILES: u64 = 1000;
+    let rig = three_nodes().start().await;
+    let gateway = &rig.gateways()[0];
+    let tenants_file = gateway.config::<gateway::Config>().tenants_file;
+    let path = tenants_file.with_file_name(format!("usage-{}.json", gateway.id));
+    let read = || serde_json::from_slice::<Value>(&fs::read(&path).ok()?).ok();
+    let files = |usage: &Value| -> u64 {
+        let tenants = usage["tenants"].as_object().unwrap();
+        tenants.iter().filter(|it| !it.0.is_empty()).flat_map(|it| it.1["versions"].as_u64()).sum()
+    };
+    rig.save("file", &random_bytes(1000)).await;
+    let counts_it = async || read().filter(|it| files(it) > 0);
+    let mut usage = rig::wait_for_some("a usage file", counts_it).await;
+    for tenant in usage["tenants"].as_object_mut().unwrap().values_mut() {
+        tenant["versions"] = LOST_FILES.into();
+    }
+    let ours: Vec<HasBlock> = serde_json::from_value(usage["last_blocks"].clone()).unwrap();
+    let forked = |ahead| {
+        let another = |it: &HasBlock| HasBlock { height: it.height + ahead, block: [1; 32] };
+        Vec::from_iter(ours.iter().map(another))
+    };
+
+    for (blocks, is_ours) in [(forked(0), false), (forked(1 << 30), false), (ours.clone(), true)] {
+        usage["last_blocks"] = serde_json::to_value(blocks).unwrap();
+        rig.restart_gateway(|gateway| {
+            gateway.empty_data_dir();
+            fs::write(&path, usage.to_string()).unwrap();
+        })
+        .await;
+        rig.wait_for_gateway().await;
+        rig.save("file", &random_bytes(1000)).await;
+        let is_new = async || read().filter(|it| files(it) > 0 && files(it) != files(&usage));
+        let counted = files(&rig::wait_for_some("a new usage file", is_new).await);
+        assert_eq!(counted > LOST_FILES, is_ours, "it counts {counted} files");
+    }
+    assert!(path.with_extension("json.fork").exists());
 }
 
 /// Closes the sectors of a gateway that is stopped.

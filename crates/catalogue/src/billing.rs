@@ -12,6 +12,7 @@ use metadata::charges::{Charges, Month};
 use metadata::names::{Bucket, Name, Serial};
 use metadata::schedule::Schedule;
 use metadata::{Kind, Metadata};
+use protocol::calls::history::HasBlock;
 use protocol::{Credits, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +68,9 @@ pub struct Statement {
     pub tombstones_extension: Extension,
     #[serde(default)]
     pub changes_extension: Extension,
+    /// If the ledger lacks these blocks, the totals are those of a fork.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_blocks: Vec<HasBlock>,
 }
 
 /// A later window for one of a statement's dates, which holds while the ledger has all these sectors.

@@ -52,6 +52,13 @@ impl StatementFile {
         daemon::blocking(write).await.map_err(|cause| self.error(cause))
     }
 
+    /// Gives the file's new path, where nothing reads it.
+    pub(crate) async fn set_aside(&self) -> Result<PathBuf, StatementError> {
+        let (path, aside) = (self.0.clone(), self.0.with_extension("json.fork"));
+        let rename = move || std::fs::rename(path, &aside).map(|()| aside);
+        daemon::blocking(rename).await.map_err(|cause| self.error(cause))
+    }
+
     fn error(&self, cause: io::Error) -> StatementError {
         StatementError { path: self.0.clone(), cause }
     }

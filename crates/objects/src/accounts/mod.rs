@@ -214,9 +214,10 @@ impl Accounts {
         let (editing, now) = (self.statements.lock().await, self.leadership.window());
         let (last, next_end) =
             (self.statements.read().await?, now.after(self.profile.term_windows));
-        if let Some(statement) = self.catalogue.new_statement(last, next_end).await? {
+        if let Some(mut statement) = self.catalogue.new_statement(last, next_end).await? {
             // A gateway that has lost its lease would leave out what its successor has charged.
             self.leadership.confirm_lease().await?;
+            statement.last_blocks = self.network.last_blocks();
             self.statements.write(statement).await?;
         }
         drop(editing);

@@ -11,6 +11,7 @@
 
 mod closed;
 mod doubts;
+mod forked_usage;
 mod lost_sectors;
 mod read_back;
 mod saved_doubts;
@@ -126,6 +127,7 @@ impl Recovery {
         mut retired: Vec<RunId>,
         is_intact: bool,
     ) -> Result<(), CatchUpError> {
+        Box::pin(self.set_aside_usage_of_a_fork()).await?;
         // A listing that is a moment old could hide a sector with receipts in it.
         let mut survey = self.close_all(Committee::quorum, |all| all).await?;
         let statement = self.note_missed_entries(&survey, is_intact).await?;

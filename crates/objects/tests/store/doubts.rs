@@ -442,7 +442,7 @@ async fn a_catalogue_from_an_earlier_release_doubts_nothing_although_it_lists_no
     .await;
 }
 
-/// See `journal/open-usage-of-a-fork.md`.
+/// These verifiers have no log to ask. See `journal/open-usage-of-a-fork.md`.
 #[tokio::test]
 #[should_panic(expected = "a lab pays for a file that was lost with the fork")]
 async fn a_rebuild_takes_no_charge_from_the_usage_file_of_a_fork() {
