@@ -349,11 +349,12 @@ async fn nor_a_legal_hold_whose_removal_has_ended() {
     let shown = rig.aws(file("get-object-legal-hold", &version)).await;
     assert!(!shown.stdout.contains("ON"), "a removed hold is back");
     shown.fails_with("cannot be sure of the lock");
-    assert!(!rig.aws(file("head-object", &version)).await.ok().contains("LegalHold"));
+    rig.aws(file("head-object", &version)).await.fails_with("503");
     assert_refused(rig.s3().locked_versions(BUCKET, "").await, (503, "ServiceUnavailable"));
 
     rig.aws(on.iter().chain([&&*version])).await.ok();
     assert!(rig.aws(file("get-object-legal-hold", &version)).await.ok().contains("ON"));
+    assert!(rig.aws(file("head-object", &version)).await.ok().contains("LegalHold"));
     assert!(rig.s3().locked_versions(BUCKET, "").await.unwrap()[0].legal_hold);
 }
 
