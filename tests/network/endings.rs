@@ -424,11 +424,14 @@ async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
     sql += "DROP TABLE charges; DROP TABLE locks;";
     sql += "ALTER TABLE head RENAME doubted_below TO history;";
     // These name the newer columns. The migration makes them again.
-    for table in ["head", "runs", "versions"] {
+    for table in ["head", "runs", "versions", "gaps", "intents"] {
         for event in ["insert", "update", "delete"] {
             sql += &format!("DROP TRIGGER tally_{event}_{table};");
         }
     }
+    sql += "ALTER TABLE intents DROP source; ALTER TABLE gaps DROP own_root;";
+    sql += "DROP INDEX gaps_that_failed; ALTER TABLE gaps RENAME failed TO horizon;";
+    sql += "CREATE INDEX gaps_by_horizon ON gaps (horizon);";
     sql += "ALTER TABLE runs DROP vouched;";
     sql += "ALTER TABLE runs DROP commits; ALTER TABLE versions DROP checksum;";
     let later = "log_marks unheeded outwaited files_doubted_below unlocked_from reviewed_through \
