@@ -30,7 +30,9 @@ The mode gave little. By default it refused every listing and every older name, 
 
 **Tags or a lock in doubt** fail a read, since [a read without their headers says that there are none](open-headers-while-unread.md). An upload from before a loss [is over](bug-upload-returned-with-a-lost-sector.md).
 
-**Read-only mode** is the one exception. On a catalogue that has gaps or is torn, it gives the files that it has, and refuses every listing and every answer that a name is absent.
+**A loss puts absence in doubt too.** The doubts about settings, tags and locks were made for entries that end, where nothing known means that nothing is in force. An independent tester, a model, gave up a sector that held a file's first hold, and was told that the hold was off. Now each of these is doubted by its serial alone. Two cases are left out. Refusing to read or copy files with no known tags would refuse the very copy that confirms a file. Refusing uploads to every older bucket, in case Object Lock was turned on in the lost sector, would stop every lab's uploads for the sake of a few. So only buckets that are known to have Object Lock refuse them.
+
+**Read-only mode** is the one exception. On a catalogue that has gaps or is torn, it gives the files that it has, and refuses every listing, every question about settings, tags, locks or deletions, and every answer that a name is absent.
 
 ## The costs
 

@@ -13,13 +13,14 @@
 //!
 //! A sector that is given up may have hidden a file however long that is paid for. So all files from
 //! before are then doubted by their serials too. Those are still renewed and charged for as usual.
+//! It may also have held the first settings, tags or lock, so their absence is doubted as well.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::SystemTime;
 
 use metadata::lock::Lock;
-use metadata::names::Serial;
+use metadata::names::{Bucket, Serial};
 use metadata::schedule::Schedule;
 use metadata::settings::Settings;
 use protocol::Window;
@@ -73,26 +74,41 @@ impl Catalogue {
         Ok(statement)
     }
 
-    /// Whether a sector that was given up may have hidden this file.
+    /// Whether a sector that was given up may have hidden this file, or replaced this entry.
     pub fn predates_a_loss(&self, version: Serial) -> bool {
         version < self.doubted_below.of_files()
     }
 
-    /// A bucket with no settings is as one whose settings have ended, so it needs no doubt.
+    /// Whether a bucket was made or written to before a sector was given up.
+    pub async fn bucket_predates_a_loss(&self, bucket: &Bucket) -> Result<bool> {
+        let given_up = self.doubted_below.of_files();
+        if given_up == Serial::default() {
+            return Ok(false);
+        }
+        let sql = "SELECT 1 FROM buckets AS b WHERE tenant = ?1 AND name = ?2 AND (version < ?3
+                   OR EXISTS (SELECT 1 FROM versions WHERE bucket = b.id AND -age < ?3))";
+        let Bucket { tenant, name } = bucket.clone();
+        self.db.read(move |db| exists(db, sql, (&tenant, &name, given_up.0))).await
+    }
+
+    /// A bucket with no settings is as one whose settings have ended, so only a loss puts it in doubt.
     pub fn doubts_settings(&self, entry: &SettingsEntry) -> bool {
-        entry.version < self.doubted_below.get()
-            && entry.clone().into_settings() != Settings::default()
+        self.predates_a_loss(entry.version)
+            || (entry.version < self.doubted_below.get()
+                && entry.clone().into_settings() != Settings::default())
     }
 
     /// Likewise for a file with no tags.
     pub fn doubts_tags(&self, version: &Version) -> bool {
-        version.tagged_by < self.doubted_below.get()
-            && version.file().is_some_and(|file| !file.tags.is_empty())
+        self.predates_a_loss(version.tagged_by)
+            || (version.tagged_by < self.doubted_below.get()
+                && version.file().is_some_and(|file| !file.tags.is_empty()))
     }
 
     /// Likewise for a lock that no key could have removed. A doubted lock stays in force.
     pub fn doubts_lock(&self, set_by: Serial, lock: &Lock) -> bool {
-        set_by < self.doubted_below.get() && lock.is_removable(SystemTime::now().into())
+        (self.predates_a_loss(set_by) && lock.until_ms() > 0)
+            || (set_by < self.doubted_below.get() && lock.is_removable(SystemTime::now().into()))
     }
 
     /// Those of a tenant's buckets, or just the one that is named, that may have been deleted. One

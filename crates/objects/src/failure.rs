@@ -108,19 +108,26 @@ pub enum Failure {
     BucketInDoubt(String),
     #[error(
         "the gateway cannot be sure of this bucket's settings, because later ones may have ended \
-         before it rebuilt its catalogue. The bucket is private and renewed, with no CORS rules or \
-         tags. Set its ACL to confirm that, and then set again whatever else it should have"
+         or been lost before it rebuilt its catalogue. The bucket is private and renewed, with no \
+         CORS rules or tags. Set its ACL to confirm that, and then set again whatever else it should have"
     )]
     SettingsInDoubt,
     #[error(
-        "the gateway cannot be sure of this file's tags, because later ones may have ended before \
-         it rebuilt its catalogue. Set or delete them, or have a copy replace them"
+        "the gateway cannot be sure of this bucket's default retention, because a later one may \
+         have been in a sector that was lost. Set its Object Lock configuration again, and then \
+         whatever other settings it should have"
+    )]
+    DefaultLockInDoubt,
+    #[error(
+        "the gateway cannot be sure of this file's tags, because later ones may have ended or \
+         been lost before it rebuilt its catalogue. Set or delete them, or have a copy replace them"
     )]
     TagsInDoubt,
     #[error(
-        "the gateway cannot be sure of the lock on version {version} of {key:?}, because its removal \
-         may have ended before the gateway rebuilt its catalogue. The lock stays in force. Set or \
-         remove its legal hold and its retention again"
+        "the gateway cannot be sure of the lock on version {version} of {key:?}, because a change to \
+         it may have ended or been lost before the gateway rebuilt its catalogue. The last known \
+         lock stays in force. Set or remove its legal hold and its retention again, with an access \
+         key that has no limits"
     )]
     LockInDoubt { key: String, version: Serial },
     /// The message is for the tenant.

@@ -43,6 +43,7 @@ impl From<Failure> for S3Error {
             | Failure::MayBeHidden { .. }
             | Failure::BucketInDoubt(_)
             | Failure::SettingsInDoubt
+            | Failure::DefaultLockInDoubt
             | Failure::TagsInDoubt
             | Failure::LockInDoubt { .. }
             | Failure::Network(_) => S3ErrorCode::ServiceUnavailable,

@@ -66,7 +66,7 @@ impl Api {
             matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
         let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
         if !retags {
-            source.check_tags()?;
+            source.check_known_tags()?;
         }
         let replaces_source = from == name && is_newest(&input.copy_source)?;
         let basis = Some(Basis {

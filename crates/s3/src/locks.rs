@@ -137,7 +137,17 @@ impl Api {
     }
 
     async fn check_lockable(&self, bucket: &Bucket) -> S3Result {
-        self.store.reads.bucket_lock(bucket).await?.map(drop).ok_or_else(not_enabled)
+        if self.store.reads.bucket_lock(bucket).await?.is_some() {
+            return Ok(());
+        }
+        // Only settings that are certain can show that it is off.
+        self.store
+            .reads
+            .settings_to_show(bucket)
+            .await?
+            .object_lock
+            .map(drop)
+            .ok_or_else(not_enabled)
     }
 
     /// A page of the versions that are locked now, hidden or not.

@@ -405,7 +405,7 @@ impl S3 for Api {
         request: S3Request<GetObjectLockConfigurationInput>,
     ) -> Reply<GetObjectLockConfigurationOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let lock = self.store.reads.settings(&bucket).await?.object_lock;
+        let lock = self.store.reads.settings_to_show(&bucket).await?.object_lock;
         let object_lock_configuration = Some(locks::show_configuration(lock)?);
         Ok(S3Response::new(GetObjectLockConfigurationOutput { object_lock_configuration }))
     }

@@ -69,7 +69,7 @@ macro_rules! describe {
         // Without their count, the file would seem to have no tags. In read-only mode nobody could
         // confirm them, so it gets the last that was known.
         if !$api.store.reads.is_read_only() {
-            found.check_tags()?;
+            found.check_known_tags()?;
         }
         let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
         headers.extend($api.lock_headers(Caller::of(&$request.extensions)?, &found).await?);
@@ -280,6 +280,12 @@ impl Found {
     /// Fails unless the file is sure to have these tags still.
     pub(crate) fn check_tags(&self) -> Result<(), Failure> {
         self.unsure_tags.clone().map_or(Ok(()), Err)
+    }
+
+    /// The same, but a file that shows no tags passes. After a loss that is most files, and their tenant
+    /// must be able to read and copy them in order to confirm them.
+    pub(crate) fn check_known_tags(&self) -> Result<(), Failure> {
+        if self.file.tags.is_empty() { Ok(()) } else { self.check_tags() }
     }
 
     /// Those that were saved with it, but for any that the request overrides.

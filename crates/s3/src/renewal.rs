@@ -34,6 +34,7 @@ impl Api {
 
     pub(crate) async fn renewal(&self, request: &S3Request<Body>) -> S3Result<Renewal> {
         let bucket = self.whole_bucket(request).await?;
+        self.store.reads.check_whole()?;
         Ok(Renewal { is_on: !self.store.reads.settings(&bucket).await?.renewal_off })
     }
 

@@ -55,6 +55,12 @@ impl Catalogue {
         Ok(set_by != file && lock.until_ms() == 0)
     }
 
+    /// Whether a sector that was given up may have held a lock on this version, even if it shows none.
+    pub async fn may_have_lost_a_lock(&self, file: Serial) -> Result<bool> {
+        Ok(self.predates_a_loss(file)
+            && self.predates_a_loss(self.db.read(move |db| newest(db, file)).await?.0))
+    }
+
     /// The first of these versions whose lock is [doubted](Self::doubts_lock).
     pub async fn first_lock_in_doubt(&self, files: Vec<Serial>) -> Result<Option<Serial>> {
         if self.doubted_below.get() == Serial::default() {

@@ -33,6 +33,7 @@ impl Reads {
     }
 
     pub async fn deletion_ids(&self, name: &Name) -> Result<Vec<DeletionId>, Failure> {
+        self.check_whole()?;
         Ok(self.catalogue.deletion_ids(name).await?)
     }
 
@@ -66,11 +67,20 @@ impl Reads {
     }
 
     pub async fn lock(&self, file: Serial) -> Result<Lock, Failure> {
+        self.check_whole()?;
         self.check_locks(vec![file]).await?;
+        // Without Object Lock in its bucket, nobody could confirm that the version has no lock.
+        if self.catalogue.may_have_lost_a_lock(file).await?
+            && let Some(claim) = self.claim(file).await?
+            && let Name { bucket, key } = Name::of(&claim.entry.label)
+            && self.bucket_lock(&bucket).await?.is_some()
+        {
+            return Err(Failure::LockInDoubt { key, version: file });
+        }
         Ok(self.catalogue.lock(file).await?)
     }
 
-    /// Fails if the removal of one of these versions' locks may have ended before a rebuild.
+    /// Fails if a change to one of these versions' locks may have ended or been lost before a rebuild.
     async fn check_locks(&self, files: Vec<Serial>) -> Result<(), Failure> {
         match self.catalogue.first_lock_in_doubt(files).await? {
             Some(version) => {
@@ -132,6 +142,7 @@ impl Reads {
     /// One from before a loss counts as over, since its abort or its completion may be what was lost.
     pub async fn upload(&self, name: &Name, id: Serial) -> Result<Option<Plan>, Failure> {
         self.check_uploads()?;
+        self.check_whole()?;
         Ok(self.catalogue.upload(name, id).await?.filter(|_| !self.catalogue.predates_a_loss(id)))
     }
 

@@ -127,6 +127,7 @@ impl Reads {
 
     /// Fails if a later change to a version's tags may have been lost.
     pub fn check_tags(&self, version: &Version) -> Result<(), Failure> {
+        self.check_whole()?;
         (!self.doubts_tags(version)).then_some(()).ok_or(Failure::TagsInDoubt)
     }
 
@@ -221,8 +222,8 @@ impl Reads {
         });
     }
 
-    /// For a listing, or an answer that a name is absent. It fails only in read-only mode, on a catalogue
-    /// that is partial. `sync --delete` would delete a lab's own copy of each file that is missing.
+    /// For a listing, or any answer that an unread entry could change. It fails only in read-only mode,
+    /// on a partial catalogue. `sync --delete` would delete a lab's own copy of each file that is missing.
     pub fn check_whole(&self) -> Result<(), Failure> {
         (!self.is_partial).then_some(()).ok_or(Failure::Partial)
     }

@@ -28,10 +28,43 @@ impl Reads {
 
     /// A bucket's settings as its tenant left them. It fails if they are in doubt.
     pub async fn settings_to_show(&self, bucket: &Bucket) -> Result<Settings, Failure> {
-        match self.catalogue.settings(bucket).await? {
-            Some(entry) if self.catalogue.doubts_settings(&entry) => Err(Failure::SettingsInDoubt),
-            entry => Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default()),
+        self.check_whole()?;
+        let entry = self.catalogue.settings(bucket).await?;
+        if let Some(entry) = &entry {
+            self.check_default_lock(entry)?;
         }
+        if self.doubts_settings(bucket, entry.as_ref()).await? {
+            return Err(Failure::SettingsInDoubt);
+        }
+        Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default())
+    }
+
+    /// A bucket with no entry may have had its first in a sector that was given up.
+    pub(crate) async fn doubts_settings(
+        &self,
+        bucket: &Bucket,
+        entry: Option<&SettingsEntry>,
+    ) -> Result<bool, Failure> {
+        match entry {
+            Some(entry) => Ok(self.catalogue.doubts_settings(entry)),
+            None => Ok(self.catalogue.bucket_predates_a_loss(bucket).await?),
+        }
+    }
+
+    /// Fails for a bucket with Object Lock, if a sector that was given up may have held another default.
+    pub(crate) fn check_default_lock(&self, entry: &SettingsEntry) -> Result<(), Failure> {
+        let is_doubted = self.catalogue.predates_a_loss(entry.version)
+            && entry.clone().into_settings().object_lock.is_some();
+        (!is_doubted).then_some(()).ok_or(Failure::DefaultLockInDoubt)
+    }
+
+    /// The default that a new file gets. It fails rather than give one that may be too weak.
+    pub(crate) async fn default_lock(&self, bucket: &Bucket) -> Result<BucketLock, Failure> {
+        let Some(entry) = self.catalogue.settings(bucket).await? else {
+            return Ok(BucketLock::default());
+        };
+        self.check_default_lock(&entry)?;
+        Ok(entry.into_settings().object_lock.unwrap_or_default())
     }
 
     /// A bucket's Object Lock, if it is on.

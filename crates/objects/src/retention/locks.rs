@@ -57,6 +57,11 @@ impl Retention {
         let version = self.reads.version(name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
         let price = version.metadata.rent.ok_or(Failure::NoSuchKey)?.renewal_price;
         let (replaces, old) = self.catalogue.lock_record(&version).await?;
+        // A change confirms the whole lock, and so would end a lost hold that this key may not remove.
+        let may_be_lost = self.catalogue.predates_a_loss(replaces);
+        if may_be_lost && authority.limited_key().is_some() {
+            return Err(Failure::LockInDoubt { key: name.key.clone(), version: file });
+        }
         // A retention that came before a late default would otherwise take its place.
         let owed = Box::pin(self.owed_default(file, &version.claim)).await?;
         let owed = owed.filter(|_| change(old.lock).is_ok_and(|it| it.retention.is_some()));
@@ -76,7 +81,8 @@ impl Retention {
             })
         };
         let mut lock = match change(owed.map_or(old.lock, |add_default| add_default(old.lock))) {
-            Ok(lock) if lock != old.lock || self.catalogue.doubts_lock(replaces, &lock) => lock,
+            Ok(lock) if may_be_lost || self.catalogue.doubts_lock(replaces, &lock) => lock,
+            Ok(lock) if lock != old.lock => lock,
             // This may be the retry of a request that saved its lock and got no further.
             Ok(unchanged) => return keep_for_saved(unchanged).await.map(Ok),
             Err(refusal) => return Ok(Err(refusal)),

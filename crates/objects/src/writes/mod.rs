@@ -279,7 +279,7 @@ impl Writes {
         let Kind::File(file) = &mut write.kind else { return Ok(premises) };
         // Only a key that could remove the default may give a file less.
         if file.lock.retention.is_none() || authority.limited_key().is_some() {
-            let lock = self.reads.bucket_lock(&write.name.bucket).await?.unwrap_or_default();
+            let lock = self.reads.default_lock(&write.name.bucket).await?;
             let default =
                 Lock { retention: None, ..file.lock }.with_default(lock.default, now_ms());
             if default.covers(&file.lock) {

@@ -92,7 +92,15 @@ impl Writes {
             return Err(Failure::NoSuchBucket);
         }
         let entry = entry.filter(|_| exists);
-        let is_doubted = entry.as_ref().is_some_and(|entry| self.catalogue.doubts_settings(entry));
+        // Any new entry would confirm the last known default lock, so the first must set that itself.
+        let mut asked = Settings::default();
+        change(&mut asked);
+        if let Some(entry) = &entry
+            && !(should_exist && asked.object_lock.is_some())
+        {
+            self.reads.check_default_lock(entry)?;
+        }
+        let is_doubted = exists && self.reads.doubts_settings(bucket, entry.as_ref()).await?;
         let is_sure = exists && !self.reads.doubts_bucket(bucket).await?;
         let mut before = entry.map(|entry| self.reads.in_force(entry)).unwrap_or_default();
         if is_doubted {

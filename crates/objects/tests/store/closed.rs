@@ -103,6 +103,14 @@ async fn in_read_only_mode_it_gives_the_files_that_it_has_but_no_listing_and_no_
     let all = || Query::all(fixtures::bucket());
     assert!(matches!(store.reads.list_objects(all()).await, Err(Failure::Partial)));
     assert!(matches!(store.reads.list_versions(all()).await, Err(Failure::Partial)));
+
+    let (reads, bucket, file) = (&store.reads, fixtures::bucket(), newest("file").await);
+    let file = file.unwrap().unwrap();
+    assert!(matches!(reads.deletion_ids(&bucket.key("other")).await, Err(Failure::Partial)));
+    assert!(matches!(reads.settings_to_show(&bucket).await, Err(Failure::Partial)));
+    assert!(matches!(reads.check_tags(&file), Err(Failure::Partial)));
+    assert!(matches!(reads.lock(file.id).await, Err(Failure::Partial)));
+    reads.lock_for_a_read(file.id).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,7 +1,9 @@
 //! Rebuilds with a sector that the operator has named as lost.
 
-use metadata::names::Name;
-use protocol::Window;
+use metadata::lock::{BucketLock, Lock, Period};
+use metadata::names::{Bucket, Name};
+use metadata::settings::Settings;
+use protocol::{RetentionMode, Window};
 
 use super::doubts::{copy_files, save_and_hide};
 use super::renewals::claim_of;
@@ -232,4 +234,95 @@ async fn a_rebuild_stays_closed_while_it_cannot_read_the_copy_with_that_doubt() 
         async || standin.change(|world| world.sectors.get_mut(&piece).unwrap().nodes = nodes);
     let options = options_in(&folder.path().join("third"));
     run_once_mended(&standin, options, come_back, assert_is_doubted).await;
+}
+
+#[tokio::test]
+async fn a_bucket_with_no_settings_is_doubted_unless_it_was_made_after_the_loss() {
+    let (standin, folder) = start(3).await;
+    let settings = Kind::Settings(Settings { renewal_off: true, ..Settings::default() }.into());
+    let sector = save_and_hide(&standin, folder.path(), "", settings).await;
+    run_with(&standin, without(sector, &folder.path().join("second")), async |store| {
+        let (old, owner) = (fixtures::bucket(), Authority::default());
+        // Clients make a bucket before each upload, which says nothing of its settings.
+        write(store, "", Kind::Bucket, None).await;
+        assert!(matches!(store.reads.settings_to_show(&old).await, Err(Failure::SettingsInDoubt)));
+        store.writes.change_settings(&old, &owner, |_| ()).await.unwrap();
+        assert_eq!(store.reads.settings_to_show(&old).await.unwrap(), Settings::default());
+
+        let new = Bucket { name: "new".into(), ..old };
+        let made = store.writes.write(Write::bare(new.key(""), Kind::Bucket), &owner).await;
+        made.unwrap().outcome().await.unwrap().unwrap();
+        assert_eq!(store.reads.settings_to_show(&new).await.unwrap(), Settings::default());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_lost_hold_tag_set_or_default_lock_is_not_denied_until_it_is_set_again() {
+    let (standin, folder) = start(3).await;
+    let (bucket, owner, home) = (fixtures::bucket(), Authority::default(), folder.path().join("a"));
+    let name = bucket.key("file");
+    let set_default = async |store: &Store, default| {
+        let change = |it: &mut Settings| it.object_lock = Some(BucketLock { default });
+        store.writes.change_settings(&bucket, &owner, change).await.unwrap();
+    };
+    let set_hold = async |store: &Store, file, legal_hold| {
+        let change = |lock| Ok::<_, Failure>(Lock { legal_hold, ..lock });
+        store.retention.change_lock((&name, file), &owner, change).await.unwrap();
+    };
+    let set_tags = async |store: &Store, file, tags| {
+        let begun = store.writes.set_tags(name.clone(), file, None, tags, &owner).await.unwrap();
+        begun.expect("nothing was saved").outcome().await.unwrap().unwrap();
+    };
+    let default = Some((RetentionMode::Compliance, Period::Days(1)));
+    let (file, source) = run(&standin, &home, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        set_default(store, None).await;
+        write(store, "file", fixtures::file(), Some(SOURCE)).await;
+        let file = store.reads.version(&name, None).await.unwrap().unwrap();
+        (file.id, store.reads.receipt(file.claim).await.unwrap())
+    })
+    .await;
+    let sector = run(&standin, &home, async |store| {
+        set_hold(store, file, true).await;
+        set_tags(store, file, [("x".to_owned(), "1".to_owned())].into()).await;
+        set_default(store, default).await;
+        claim_of(store, "").await.record.place.sector
+    })
+    .await;
+    standin.change(|world| _ = world.lost.insert(sector));
+
+    let check_tags = async |store: &Store| {
+        store.reads.check_tags(&store.reads.version(&name, Some(file)).await.unwrap().unwrap())
+    };
+    let assert_is_confirmed = async |store: &Store| {
+        check_tags(store).await.unwrap();
+        assert_eq!(store.reads.lock(file).await.unwrap(), Lock::default());
+        let shown = store.reads.settings_to_show(&bucket).await.unwrap();
+        assert_eq!(shown.object_lock, Some(BucketLock { default }));
+    };
+    run_with(&standin, without(sector, &folder.path().join("b")), async |store| {
+        let copy = async || {
+            let content = Content::Copy(Box::new(source.clone()));
+            let copy = Write { content, ..Write::bare(name.clone(), fixtures::file()) };
+            store.writes.write(copy, &owner).await?.outcome().await.unwrap().map(drop)
+        };
+        assert!(matches!(check_tags(store).await, Err(Failure::TagsInDoubt)));
+        assert!(matches!(store.reads.lock(file).await, Err(Failure::LockInDoubt { .. })));
+        let shown = store.reads.settings_to_show(&bucket).await.map(drop);
+        let other_change = store.writes.change_settings(&bucket, &owner, |_| ()).await;
+        for outcome in [shown, other_change, copy().await] {
+            assert!(matches!(outcome, Err(Failure::DefaultLockInDoubt)), "{outcome:?}");
+        }
+
+        set_default(store, default).await;
+        copy().await.unwrap();
+        let newest = store.reads.version(&name, None).await.unwrap().unwrap();
+        assert!(store.reads.lock(newest.id).await.unwrap().retention.is_some());
+        set_hold(store, file, false).await;
+        set_tags(store, file, metadata::Tags::new()).await;
+        assert_is_confirmed(store).await;
+    })
+    .await;
+    run_with(&standin, without(sector, &folder.path().join("c")), assert_is_confirmed).await;
 }
