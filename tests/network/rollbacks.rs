@@ -44,9 +44,15 @@ pub(crate) async fn copy_aside(rig: &Rig, folders: &[&str], name: &str) {
     join_all(verifiers.iter().map(|verifier| wait_until_it_answers(rig, verifier))).await;
 }
 
+/// A return to a snapshot of a disk takes a reboot, so only witnesses can show it.
+pub(crate) fn swap(rig: &Rig, folders: &[&str], current: &str, replacement: &str) {
+    reboot_verifiers(rig);
+    swap_without_a_reboot(rig, folders, current, replacement);
+}
+
 /// Renames each stopped verifier's folders to `FOLDER.current`, and puts `FOLDER.replacement` in their
 /// place, or an empty folder.
-pub(crate) fn swap(rig: &Rig, folders: &[&str], current: &str, replacement: &str) {
+fn swap_without_a_reboot(rig: &Rig, folders: &[&str], current: &str, replacement: &str) {
     for verifier in rig.verifiers() {
         for folder in folders.iter().map(|folder| verifier.dir.join(folder)) {
             fs::create_dir_all(folder.with_extension(replacement)).unwrap();
@@ -243,12 +249,12 @@ async fn the_operators_word_ends_the_wait_after_a_reboot_and_covers_no_later_res
         wait_for("later blocks", async || height().await > copied + 1.0).await;
     }
     join_all(verifiers.iter().map(Process::kill)).await;
-    swap(&rig, &EVERYTHING, "latest", "snapshot");
+    swap_without_a_reboot(&rig, &EVERYTHING, "latest", "snapshot");
     wait_for_nodes().await;
     resume(&rig, &verifiers[0]).await.fails_with("has been put back");
 
     join_all(verifiers.iter().map(Process::kill)).await;
-    swap(&rig, &EVERYTHING, "snapshot", "latest");
+    swap_without_a_reboot(&rig, &EVERYTHING, "snapshot", "latest");
     join_all(verifiers.iter().map(Process::restart)).await;
     wait_until_it_answers(&rig, &verifiers[0]).await;
 }

@@ -68,6 +68,7 @@ def isolate():
 class Process:
     """One role. Signals go through a pidfd, so they can never reach another's process."""
     may_start = True
+    known_notes: tuple[Path, ...] = ()
     id: str
     argv: list[str]
 
@@ -110,6 +111,15 @@ class Process:
         self.send(number)
         if self.alive(wait=40):
             self.kill()
+
+    def notes(self) -> list[Path]:
+        """The files in its machine's memory that it has open."""
+        found = []
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    found.append(descriptor.readlink())
+        return [path for path in found if path.match("/dev/shm/lanternvault-*") and self.alive()]
 
     def start(self):
         if self.may_start and not (self.handle and self.alive()):
@@ -239,6 +249,7 @@ class Net:
         self.saved, self.heard, self.closing, self.threads, self.errors = [], defaultdict(dict), threading.Event(), [], []
         self.snapshots, self.tagged, self.receipts, self.buckets, self.pinned = {}, [], [], ["lab"], threading.local()
         self.has_old_gateways, self.explained = False, set()
+        self.reboots = itertools.cycle([True, False])
 
     @property
     def rng(self):
@@ -457,11 +468,10 @@ class Net:
     def lose_gateways(self) -> None:
         """Kills them as a reboot would, which also clears what they keep in their machines' memory."""
         for gateway in self.gateways:
-            files = [path.resolve() for path in Path(f"/proc/{gateway.pid}/fd").iterdir()]
+            notes = gateway.notes()
             gateway.kill()
-            for path in files:
-                if path.match("/dev/shm/lanternvault-*"):
-                    path.unlink(missing_ok=True)
+            for note in notes:
+                note.unlink(missing_ok=True)
 
     def back_up_ledger(self):
         """Takes a backup at each verifier that is no older than the present state."""
@@ -529,12 +539,17 @@ class Net:
         self.record("silence", t0, nodes=[victim.id for victim in victims if victim.role == "node"])
 
     def outage(self, what, victims, seconds):
-        """Kills, stops or pauses them for up to that long."""
+        """Kills, stops or pauses them for up to that long. Every other kill of verifiers is a reboot, after which they wait for witnesses."""
+        verifiers = [victim for victim in victims if victim in self.verifiers]
+        is_reboot = what == "kill" and verifiers and next(self.reboots)
+        notes = [note for verifier in verifiers for note in verifier.notes()] if is_reboot else []
         with self.harm(what, victims):
             if what == "pause":
                 send(victims, signal.SIGSTOP)
             else:
                 each(lambda victim: victim.kill(signal.SIGTERM if what == "stop" else signal.SIGKILL), victims, 16)
+            for note in notes:
+                note.unlink(missing_ok=True)
             with self.silence(victims):
                 time.sleep(self.rng.uniform(0, seconds))
             send(victims, signal.SIGCONT)

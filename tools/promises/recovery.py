@@ -190,16 +190,20 @@ def snapshots(net: Net) -> dict[Process, Path]:
     """Copies of every verifier's home, all from one moment."""
     send(net.verifiers, signal.SIGSTOP)
     copies = {verifier: net.snapshot(verifier.home, []) for verifier in net.verifiers}
+    for verifier in net.verifiers:
+        verifier.known_notes += tuple(verifier.notes())
     send(net.verifiers, signal.SIGCONT)
     return copies
 
 
 def put_back(net: Net, copies: dict[Process, Path]) -> dict[Process, Path]:
-    """Kills these verifiers and gives them those copies, keys and all. Returns what they had."""
+    """Kills these verifiers as a reboot would, and gives them those copies, keys and all. Returns what they had."""
     kill(list(copies))
     latest = {verifier: net.snapshot(verifier.home, []) for verifier in copies}
     for verifier, copy in copies.items():
         replace_ledger(verifier, copy, WHOLE)
+        for note in verifier.known_notes:
+            note.unlink(missing_ok=True)
     return latest
 
 

@@ -1,6 +1,7 @@
 //! Runs every member behind the shim, harms it, and starts it again as a service manager would.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,8 @@ pub(crate) struct Machines {
 
 struct Machine {
     process: Process,
+    /// What a verifier keeps in its machine's memory.
+    note: Option<PathBuf>,
     child: Option<Child>,
     started_ms: u64,
     paused: bool,
@@ -51,9 +54,11 @@ impl Machines {
             process.kill().await;
             let (child, started_ms, paused, asked_to_stop) = Default::default();
             let next_start = Instant::now();
+            let note = matches!(member, Member::Verifier(_))
+                .then(|| verifier::note_file(&rig.network().genesis().key, process.id));
             machines.insert(
                 member,
-                Machine { process, child, started_ms, paused, asked_to_stop, next_start },
+                Machine { process, note, child, started_ms, paused, asked_to_stop, next_start },
             );
         }
         let control = Control::create(&rig.path(""), machines.keys().copied().collect())?;
@@ -97,6 +102,10 @@ impl Machines {
         for (&member, machine) in &mut self.machines {
             if let Some(ailment) = harm.ailment_of(member) {
                 machine.fall_ill(member, ailment, &mut self.dice)?;
+                // Only a reboot makes verifiers wait for witnesses. A draw here would change each seed's run.
+                if ailment == Ailment::Killed && id.is_multiple_of(2) {
+                    machine.clear_memory();
+                }
             }
         }
         self.tend().map(|()| id)
@@ -199,7 +208,10 @@ impl Machine {
     fn recover(&mut self, member: Member, ailment: Ailment) -> Result<()> {
         match ailment {
             Ailment::RolledBack(loss) => {
-                self.kill().and_then(|()| disks::restore(&self.process, loss))
+                self.kill()?;
+                // Otherwise a verifier's note would show the rollback, and no witness would have to.
+                self.clear_memory();
+                disks::restore(&self.process, loss)
             }
             Ailment::Flipped if !matches!(member, Member::Node(_)) => {
                 self.kill().and_then(|()| disks::empty(&self.process, all_data(member)))
@@ -238,6 +250,12 @@ impl Machine {
             child.wait()?;
         }
         Ok(())
+    }
+
+    fn clear_memory(&self) {
+        if let Some(note) = &self.note {
+            _ = std::fs::remove_file(note);
+        }
     }
 
     /// Returns only once every thread has stopped, so that its disk can be copied.

@@ -41,7 +41,7 @@ pub enum Harm {
 /// What can be wrong with a machine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ailment {
-    /// SIGKILL, and a start at the end.
+    /// SIGKILL, and a start at the end. At an even place in the record, a verifier's machine reboots too.
     Killed,
     /// SIGTERM, and a start as soon as it has gone.
     Restarted,
