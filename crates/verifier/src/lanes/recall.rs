@@ -11,7 +11,7 @@ use daemon::lock;
 use futures::StreamExt;
 use ledger::{Lane, Ledger};
 use protocol::calls::lanes::{LaneRecord, RecallLane};
-use protocol::calls::witness::Awaited;
+use protocol::calls::witness::{Awaited, RecallMark};
 use protocol::{LaneId, Peer, PublicKey, Vote};
 use tokio::time::sleep;
 
@@ -127,8 +127,12 @@ async fn testimony(shared: &Shared, lane: &Lane, node: &Peer) -> Option<Testimon
     let call = RecallLane { lane: terms.id, from_page: from.end_page };
     let record = match shared.network.client().call(node, &call, ASK_TIMEOUT).await {
         Ok(record) => record,
-        // A node that has yet to be upgraded has only its marks to show.
-        Err(net::Error::Refused(net::Refusal::UnknownCall)) => LaneRecord::default(),
+        // A node that has yet to be upgraded has only its marks to show, which cover its receipts. To
+        // need all three such nodes would let one that is down hold up every lane at an upgrade.
+        Err(net::Error::Refused(net::Refusal::UnknownCall)) => {
+            let mark = shared.network.client().call(node, &RecallMark, ASK_TIMEOUT).await.ok()?;
+            LaneRecord { is_whole: mark.is_some(), ..<_>::default() }
+        }
         Err(_) => return None,
     };
     Some(shared.workers.answers.run(move || Testimony::check(&network, &terms, from, record)).await)
