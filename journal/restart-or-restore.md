@@ -18,7 +18,6 @@
 
 | rejected | why |
 |---|---|
-| Treat the note as a witness, which stops a verifier whose disk is older | On the way back from a fork the note is the fork's, and would stop the true ledger. It only makes the command refuse |
 | Let the note expire | A crash at night would need an operator in the morning |
 | Have the devnet delete the notes | Nothing runs when its folder is removed. Each note names its key file, and any verifier that starts deletes those whose file is gone |
 
@@ -32,6 +31,13 @@ A note now names the boot, its file's device and inode, and the second in which 
 | The kernel's keyring | Containers commonly forbid its calls |
 
 The price is that a `chown` of the note, or a crash just after a write that was held up for over a second, counts as a reboot.
+
+**A third.** At first a note that was ahead of the disk only made the command refuse, because on the way back from a fork the note is the fork's, and would stop the true ledger. The same tester restored the verifiers and six of eight nodes on one boot. Each verifier logged that its disk was older, and then signed a fork.
+The note's height now counts like a witness's, and the way back from a fork deletes the notes along with the other marks. It counts only if the key file's path is the same, since a copied devnet shares its keys with the original.
+A note that shows only an older `lanes.sqlite` is still overwritten at the first answer. Its lanes stay in doubt, but after another restart the command is no longer refused.
+
+**The upgrade.** The first start after release 0.2.1 has no note, and that release's nodes cannot say whether they have all of a lane. We first took them all for incomplete, so one node that was down kept its lanes from closing after any upgrade. Asking the others again after their own upgrade was tried and did not help, since a node vouches only for sectors from after that.
+So such a node's mark counts as it did in 0.2.1. Until it is upgraded, a node that has lost its disk and since got a new mark is believed wrongly.
 
 **A snapshot with memory.** A verifier that is resumed so goes on with the same run, and used to ignore that run's marks when it looked for lost votes in lanes. Comparing counts would miss a verifier that has made as many other writes since. So it gives up its journal for any mark of its run that is not among the 4,096 which it remembers, unless the mark is older than those.
 

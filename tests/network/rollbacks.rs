@@ -295,6 +295,28 @@ async fn verifiers_that_are_rolled_back_with_most_nodes_wait_for_the_last() {
 }
 
 #[tokio::test]
+async fn without_a_reboot_their_notes_show_a_rollback_that_no_witness_can() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes) = (rig.verifiers(), rig.nodes());
+    join_all(nodes.iter().chain(&rig.gateways()).map(Process::kill)).await;
+    copy_aside(&rig, &EVERYTHING, "snapshot").await;
+    for verifier in &verifiers {
+        let height = || verifier.metric("verifier_confirmed_height");
+        let copied = height().await;
+        wait_for("later blocks", async || height().await > copied + 10.0).await;
+    }
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap_without_a_reboot(&rig, &EVERYTHING, "latest", "snapshot");
+    join_all(verifiers.iter().chain(&nodes).map(Process::restart)).await;
+    wait_until_the_loss_is_reported(&rig).await;
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap_without_a_reboot(&rig, &EVERYTHING, "snapshot", "latest");
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+}
+
+#[tokio::test]
 async fn nodes_with_empty_disks_do_not_vouch_for_verifiers_that_were_rolled_back() {
     let rig = three_nodes().start().await;
     let (nodes, _) = (rig.nodes(), roll_back(&rig).await);

@@ -5,6 +5,8 @@
 //! its journal of lanes have come. A later run that finds exactly that on its disk has lost nothing,
 //! and inherits all that the witnesses had settled.
 //!
+//! A note that is ahead of the disk is itself a witness of the rollback.
+//!
 //! A note that is missing, torn or different costs only the wait for witnesses. One that is out of date
 //! could vouch for an old disk, so a note that cannot be brought up to date is erased. A backup of
 //! files can bring an old note back with its disk, so a note vouches only in the file that it was written to.
@@ -92,6 +94,8 @@ pub(crate) struct Continuity {
     earlier_writes: u64,
     /// Whether the note that we found was ahead of the disk.
     was_put_back: bool,
+    /// The height that the note shows us to have answered from, if the disk is older.
+    pub(crate) lost_height: Option<u64>,
     state: Mutex<State>,
 }
 
@@ -124,8 +128,16 @@ impl Continuity {
             state.0 < note.states[0].0
                 || (disk.journal == note.journal && disk.writes < note.writes)
         });
+        // A devnet that was copied to another folder has the same keys, but is a network of its own.
+        // And to delete the watermark is the operator's way to give up what it stood for.
+        let key_file = std::path::absolute(key_file).unwrap_or_default();
+        let lost_height = found
+            .as_ref()
+            .filter(|(_, note)| note.key_file == key_file && disk.watermark.is_some())
+            .map(|(_, note)| note.states[0].0)
+            .filter(|&height| state.0 < height);
         if was_put_back {
-            tracing::warn!("`secrets_dir` is older than this verifier left it on this machine");
+            tracing::warn!(note = ?path, "`secrets_dir` is older than this verifier left it on this machine");
         }
         let found = found.and_then(|(origin, note)| {
             let is_original = file.as_ref().is_some_and(|file| origin.is_last_write_to(file));
@@ -142,14 +154,14 @@ impl Continuity {
         });
         let basis = found.is_some().then_some(Basis::Evidence);
         let note = Note {
-            key_file: std::path::absolute(key_file).unwrap_or_default(),
+            key_file,
             states: [state; 2],
             journal: disk.journal,
             writes: disk.writes,
             doubted_lanes: found.and_then(|note| note.doubted_lanes),
         };
         let state = State { note, file, basis }.into();
-        let this = Self { path, earlier_writes: disk.writes, was_put_back, state };
+        let this = Self { path, earlier_writes: disk.writes, was_put_back, lost_height, state };
         this.update(|_| ());
         this
     }

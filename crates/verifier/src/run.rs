@@ -57,6 +57,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let lanes = Lanes::open(&config.secrets_dir, key.public(), witnesses.run)?;
     let note = continuity::note_file(&network.genesis().key, key.public());
     let continuity = Continuity::open(note, &config.key_file, lanes.position(watermark.get()));
+    witnesses.raise_height(continuity.lost_height.unwrap_or_default());
     continuity::remove_litter();
     let shared = Arc::new(Shared {
         network,
@@ -122,8 +123,9 @@ async fn warn_of_losses(shared: &Shared) {
         if shared.has_lost_history.load(Ordering::Relaxed) {
             let advice = match witnessed > shared.watermark.height() {
                 true => {
-                    "the verifiers have been rolled back: a witness holds this verifier's signature on a \
-                     later block than they have, so this one neither votes nor answers. Bring back \
+                    "the verifiers have been rolled back: a witness, or its note in /dev/shm, shows that \
+                     this verifier has signed a later block than they have, so it neither votes nor \
+                     answers. Bring back \
                      their latest `secrets_dir`. If they are back already, the witness has seen a fork: see \
                      docs/operations/deploy.md. If they are lost, read the files by receipt or \
                      through a read-only gateway, and save them to a new network"

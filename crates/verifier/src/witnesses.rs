@@ -108,6 +108,11 @@ impl Witnesses {
         self.height.load(Ordering::Relaxed)
     }
 
+    /// Takes in that we have once answered from this height.
+    pub(crate) fn raise_height(&self, height: u64) {
+        self.height.fetch_max(height, Ordering::Relaxed);
+    }
+
     /// Whether we may answer from the block at this height.
     pub(crate) fn allow(&self, height: u64) -> bool {
         height >= self.height() && !self.is_in_doubt.load(Ordering::Relaxed)
@@ -352,7 +357,7 @@ pub(crate) async fn hear(shared: &Shared, witness: PublicKey, mark: Mark) -> boo
     if height > shared.watermark.height() {
         shared.continuity.saw_a_later_mark();
     }
-    witnesses.height.fetch_max(height, Ordering::Relaxed);
+    witnesses.raise_height(height);
     shared.metrics.witnessed_height.set(witnesses.height() as i64);
     if witnesses.add(witness, mark)
         && height > shared.watermark.height()

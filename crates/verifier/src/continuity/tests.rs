@@ -120,6 +120,18 @@ fn a_damaged_note_vouches_for_nothing_and_a_deleted_one_is_written_again() {
 }
 
 #[test]
+fn a_note_that_is_ahead_shows_the_lost_height_at_each_start_of_the_same_installation() {
+    let machine = Machine::after_a_run_to(10, 5);
+    for (height, lost) in [(9, Some(10)), (9, Some(10)), (11, None), (10, None)] {
+        assert_eq!(machine.start(height, 5).lost_height, lost, "{height}");
+    }
+    let disk = Position { watermark: Some(state(9)), journal: 7, writes: 5 };
+    assert_eq!(machine.start_from(Position { watermark: None, ..disk }).lost_height, None);
+    let copy = Continuity::open(machine.note.to_path_buf(), Path::new("/copy/key"), disk);
+    assert_eq!(copy.lost_height, None);
+}
+
+#[test]
 fn a_copy_of_a_note_vouches_for_nothing() {
     let machine = Machine::after_a_run_to(10, 5);
     let backup = NamedTempFile::new_in(MEMORY).unwrap();
