@@ -33,3 +33,13 @@ The option had been rejected above because every node would lend fewer pads. Tha
 Reading the code showed one more hole. A node that started without a pad's file deleted the spare as an orphan. The spare now stands in for the pad, and the test is `nor_does_it_if_the_node_starts_without_the_pad`.
 
 **What remains.** Rot in both copies still costs a window, as rot in the batch itself does.
+
+**What it costs.** We timed `cargo xtask wan small --seconds 60 --settle 30` on a disk, three times each in turn, on 32 cores without AVX-512 and with a seal of one round. The new build had this and the other fixes that came with rules 12.
+
+| | release 0.2.1 | the new build |
+|---|---|---|
+| p50 receipt, s | 0.341, 0.342, 0.343 | 0.343, 0.343, 0.342 |
+| p99 receipt, s | 0.488, 0.476, 0.524 | 0.507, 0.492, 0.403 |
+| bytes that nodes wrote for each byte saved | 82, 79, 85 | 163, 139, 132 |
+
+We had expected fewer writes, and got 1.7 times as many. That run saves 80 MB while the nodes are still making gigabytes of pads, and each pad is now written twice, which we take for the cause. The saving for each lane should show only once the stock is made and lanes are full, and has not been measured.
