@@ -127,7 +127,8 @@ async fn a_ledger_restarted_on_an_old_state_does_not_vouch_for_a_later_file() {
         for verifier in rig.verifiers() {
             verifier.kill().await;
         }
-        // A witness would keep the old ledger from answering at all.
+        // A witness, or a verifier's own note, would keep the old ledger from answering at all.
+        crate::rollbacks::reboot_verifiers(&rig);
         for node in rig.nodes() {
             node.kill().await;
             _ = fs::remove_file(node.data_dir.join("log-mark.json"));
