@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledger::{Answers, Ledger};
 use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, SealedRoot};
 use protocol::calls::lanes::{EndOfLane, ExpectLane, KeepReceipt, LaneEnd, MaskBatch};
-use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
+use protocol::calls::node::{Chunks, ListHeldRoots, ListRoots, NodeError, Read, Roots};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{
     BatchList, FreePadsBySeal, ListBatches, ListCertified, ListHeaders, SealSoon, Tails, TailsOf,
@@ -101,6 +101,7 @@ impl Nodes {
             })
             .or_else(|| request.serve(|call| self.read(ledger, call)))
             .or_else(|| request.serve(|call| self.list_roots(ledger, call)))
+            .or_else(|| request.serve(|call| self.held_roots(ledger, call)))
             .or_else(|| {
                 request.serve(|ListBatches { replica, segment }| {
                     Ok(BatchList::Shared(self.batches(ledger, replica, segment)?.to_vec()))
@@ -153,6 +154,12 @@ impl Nodes {
             |at| self.batches(ledger, call.replica, at).map(|it| ledger.layout().data_root(it));
         let data = (0..call.segments).map(root).collect::<Result<_, _>>()?;
         Ok(Roots { data, sealed: Vec::new() })
+    }
+
+    fn held_roots(&self, ledger: &Ledger, call: ListHeldRoots) -> Vec<Option<DataRoot>> {
+        let root =
+            |at| Some(ledger.layout().data_root(self.batches(ledger, call.replica, at).ok()?));
+        (0..ledger.profile().sector_segments).map(root).collect()
     }
 
     /// A sector that has ended is gone at once.
