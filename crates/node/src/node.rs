@@ -100,7 +100,8 @@ impl Node {
         let masked = Arc::new(masked.map_err(Error::Tails)?);
         masked.set_room_aside();
         let reader = Reader::with_busy_timeout(network.clone(), refusal_timeout(profile));
-        let throttle = Arc::new(LogThrottle::new(profile.window()));
+        // A window can take twice its nominal time, and should not then have twice the lines.
+        let throttle = Arc::new(LogThrottle::new(2 * profile.window()));
         let verifiers = Arc::new(VerifierAllowances::new(cores));
         let parts = Parts {
             network: network.clone(),
