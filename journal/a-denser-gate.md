@@ -1,8 +1,8 @@
-# Six networks on four cores
+# Five networks on four cores
 
 **The problem.** `.ci/run` had grown [from 20 minutes](the-gate.md) to 45, and should take 20. It ran two networks on each four cores, so that a stall of the host would fail fewer of them. [The test clock](the-test-clock.md) removed that reason.
 
-Everything here was measured on 8 cores of a VM with 32, while compilers for other work took up to half of them. So the figures are rough, and the times of a whole run are estimates.
+The first sections were measured on 8 cores of a VM with 32, while compilers for other work took up to half of them. So those figures are rough. [The whole runs](#the-whole-runs) came later.
 
 ## Where the time goes
 
@@ -26,7 +26,7 @@ Everything here was measured on 8 cores of a VM with 32, while compilers for oth
 | The examples are not built | Seconds |
 | `cargo xtask` hides its own package's variables from cargo | Nothing in CI. Elsewhere, `ring` and all above it were built again after each plain `cargo build`, which took six minutes once |
 
-The gate is now bound by processor time, and we expect about 24 minutes, which misses the target. More seats cannot help. It needs fewer seconds of live networks, or verifiers that idle more cheaply.
+The gate is now bound by processor time, and misses the target. More seats cannot help. It needs fewer seconds of live networks, or verifiers that idle more cheaply.
 
 ## What we rejected
 
@@ -46,4 +46,21 @@ These ran with six networks and four small tests on each four cores, and a stall
 - `put_begins_afresh_if_the_upload_that_it_took_up_is_completed_with_other_parts` waited 240 s for a part. A node that measures slow seals stops lending pads, so crowding costs a large upload far more than its share: four others took 290 to 430 s.
 - `authorised_readers_who_fill_a_node_s_uplink…` faulted the node behind its cable, [as it had before](unsteady-tests.md) on crowded cores. That the cable was starved is still an inference.
 
-If tests fail for want of cores, lower the number of threads in `tools/xtask/src/test.rs`. Five to four cores should cost about 2.5 minutes.
+## The whole runs
+
+Both had six tests on four cores.
+
+| run | time | failures |
+|---|---|---|
+| 24 cores, with every process but those of four tests stopped for 3 s in each minute | 20 min 48 s, without the build | 10 of 2,326. Each had a cause in new code or in an outdated test, and we put none down to a stall |
+| `.ci/run` from a fresh clone on 32 cores, with nothing else running | 21 min 44 s, of which 4.5 were the build | 3 of 2,336. In one, slots took 0.64 s in place of 0.5, so a node logged too many lines for each window |
+
+That node now logs less often, but slots that run so late suggest that the cores were too full. A run that fails by chance costs more than two minutes do, so we chose five tests to four cores, and expect about 24 minutes.
+The 705 tests of `tests/network` took 28,200 of the second run's 35,700 seconds in tests. The longest, at 220 to 285 s, wait out terms and renewals.
+
+## What is left to try
+
+- **Virtual time** for the long waits for leases, terms and rebuilds. None has been moved yet, and they are the largest part.
+- **Shared networks.** We estimated that sharing would save 8 s for each of about 200 tests, which is 4% of the whole. About 100 of those went to [a stand-in](commands-on-a-stand-in.md) instead, where most take 0.4 to 3 s.
+- **A quicker founding.** We had blamed its 5 s on the founders, who abstain from their first ten rounds. But those slots are opened at the genesis, before any node has registered, so they ask nobody, and would take as long if they were judged.
+  Releasing them at once would let ticks outrun the clock, on which leases rest. Opening fewer ahead while the ledger has no pad would be a change of rules.

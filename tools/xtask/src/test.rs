@@ -54,8 +54,8 @@ pub(crate) fn test(Options { names, quick, stall_every }: &Options) -> Result<()
     run_tests.extend(targets.iter().map(String::as_str));
 
     let mut nextest = cargo_command();
-    // `.config/nextest.toml` counts six tests to four cores.
-    let threads = thread::available_parallelism()?.get() * 6 / 4;
+    // `.config/nextest.toml` counts six seats to four cores. With all six taken, slots run late.
+    let threads = thread::available_parallelism()?.get() * 5 / 4;
     nextest.args(&run_tests).arg(format!("--test-threads={threads}")).args(names);
     let mut fuse = Ok(());
     if *quick {
