@@ -347,7 +347,7 @@ These are fixed, or went with the code that had them:
 - [Two writers deleted each other's empty batch files](bug-writers-deleted-each-others-blanks.md)
 - [The tests that failed now and then](unsteady-tests.md)
 - [A clock for tests that stops when the host does](the-test-clock.md)
-- [Six networks on four cores](a-denser-gate.md)
+- [Five networks on four cores](a-denser-gate.md)
 - [What the first fixes after release 0.2.0 cost, and how far they were checked](cost-of-the-first-fixes.md)
 - [The access log held a file open for every key](bug-access-log-held-files-open.md)
 - [An audit that could not begin left "All passed" standing](bug-audit-left-an-old-report.md)

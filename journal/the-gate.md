@@ -1,6 +1,6 @@
 # A shorter gate
 
-[Six networks on four cores](a-denser-gate.md) describes what came after this.
+[Five networks on four cores](a-denser-gate.md) describes what came after this.
 
 **The problem.** `.ci/run` took 49 minutes on 32 cores at b1aef5fb. About 430 tests each start a network, and each reserved four cores, so eight ran at once and mostly slept. Lints, installs and the build ran one after another, and the longest test ran last.
 
