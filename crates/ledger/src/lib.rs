@@ -22,4 +22,6 @@ pub use answers::{Answers, Summons};
 pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;
 pub use rules::{Applied, Genuine, Precheck};
-pub use state::{Inspection, Lane, Ledger, PageId, Requester, RestoreError, Round, Subject};
+pub use state::{
+    Inspection, Lane, Ledger, PageId, Requester, RestoreError, Restorer, Round, Subject,
+};

@@ -47,7 +47,7 @@ impl Ledger {
         contents: Contents,
         copies: [Holder; REPLICAS],
     ) -> Saved {
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let replica = |copy: Holder| SavedReplica {
             node: self.tables.nodes[copy.node].key,
             number: copy.replica.number,
@@ -68,7 +68,7 @@ impl Ledger {
     /// A sector that was repaired or has suspensions may be kept for weeks after its term, but only
     /// nodes are told so. Its files cannot be renewed, and may outlast their tombstones.
     pub fn has_ended_for(&self, caller: PublicKey, id: SectorId) -> bool {
-        let mut seats = self.tables.sectors.get(id).into_iter().flat_map(|it| &it.seats);
+        let mut seats = self.tables.sectors.get(id).into_iter().flat_map(|it| it.seats);
         self.has_rules_11()
             && (seats.any(|seat| seat.replica(id).is_repair())
                 || self.tables.kept_for_proof.contains(id))

@@ -145,7 +145,7 @@ impl Ledger {
         let sectors =
             self.tables.frozen.get_each(&ids).into_iter().zip(self.tables.sectors.get_each(&ids));
         let replica = |(((frozen, now), &id), &place): (((Option<&Sector>, _), _), _)| {
-            let sector = frozen.or(now).expect(LISTED);
+            let sector = frozen.copied().or(now).expect(LISTED);
             let seat = sector.seat_at(place).expect(LISTED);
             (seat.replica(id), sector.sealed_at(place), seat.commitment)
         };

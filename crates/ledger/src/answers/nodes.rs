@@ -24,7 +24,7 @@ impl Ledger {
     }
 
     fn terms(&self, new: ReplicaId) -> RepairTerms {
-        let (repair, sector) = (&self.tables.repairs[new], &self.tables.sectors[new.sector]);
+        let (repair, sector) = (&self.tables.repairs[new], self.tables.sectors.at(new.sector));
         RepairTerms {
             replica: new,
             owner: sector.owner,
@@ -41,13 +41,13 @@ impl Ledger {
         if !self.tables.sectors.contains(new.sector) {
             return self.is_closed(new.sector);
         }
-        new.number < self.tables.sectors[new.sector].next_number
+        new.number < self.tables.sectors.at(new.sector).next_number
             && !self.tables.repairs.contains(new)
     }
 
     fn owed(&self, place: Place) -> Option<Owed> {
-        let holding = Some(&self.tables.holdings[place]).filter(|held| !held.health.is_lost())?;
-        let sector = &self.tables.sectors[holding.sector];
+        let holding = Some(self.tables.holdings.at(place)).filter(|held| !held.health.is_lost())?;
+        let sector = self.tables.sectors.at(holding.sector);
         let seat = sector.seat_at(place)?;
         let replica = seat.replica(holding.sector);
         let segments = Some(sector.sealed_at(place)).filter(|&sealed| sealed > 0)?;
@@ -55,7 +55,7 @@ impl Ledger {
     }
 
     fn redeemable(&self, replica: ReplicaId) -> Redeemable {
-        let segments = self.tables.sectors[replica.sector].segments;
+        let segments = self.tables.sectors.at(replica.sector).segments;
         let sealed = self.replica_tail(replica).map(|it| it.sealed.len() + it.unshown.len());
         Redeemable { replica, segments, sealed_segments: sealed.map_or(segments, |it| it as u32) }
     }
@@ -64,7 +64,7 @@ impl Ledger {
         if self.may_hold_lost_data(replica.sector) {
             return Fate::Keep;
         }
-        let seated = |sector: &&Sector| sector.seat_numbered(replica.number).is_some();
+        let seated = |sector: &Sector| sector.seat_numbered(replica.number).is_some();
         if let Some(sector) = self.tables.sectors.get(replica.sector).filter(seated) {
             let closed = self.is_closed(replica.sector);
             return if closed { Fate::Closed { segments: sector.segments } } else { Fate::Keep };

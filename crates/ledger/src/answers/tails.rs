@@ -41,7 +41,7 @@ impl Ledger {
         if segment < count {
             return Some(self.certify(id, contents, self.checked_copies(id, count)?));
         }
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let mut certificate =
             self.certify(id, contents, sector.seats.map(|it| Holder::seated(id, it)));
         let is_unchecked_repair = |seat: usize| {
@@ -73,7 +73,7 @@ impl Ledger {
     /// How many of a sector's first segments verifiers have decoded from a copy in each seat, on
     /// three nodes.
     pub(super) fn certified_segments(&self, id: SectorId) -> u32 {
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let sealed = (0..REPLICAS).map(|seat| sector.sealed_segments(seat));
         let most = sealed.chain(self.unconfirmed_from(id)).min().unwrap_or(0);
         (1..=most).rfind(|&count| self.checked_copies(id, count).is_some()).unwrap_or(0)
@@ -100,7 +100,7 @@ impl Ledger {
 
     fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {
         let id = replica.sector;
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let tail = self.replica_tail(replica);
         let masked = tail.and_then(|tail| tail.masked.get(&segment));
         let stage = match masked.filter(|_| self.seat_of(replica).is_some()) {

@@ -120,7 +120,7 @@ impl Ledger {
         let succeeding: BTreeSet<_> = tables.successions.keys().map(|(_, id)| id).collect();
         for turn in tables.repair_queue.keys().filter(|it| it.urgency == Urgency::WithSuccessor) {
             let replica = self.replica_with(turn);
-            let copyset = tables.sectors[replica.sector].copyset;
+            let copyset = tables.sectors.at(replica.sector).copyset;
             assert!(
                 copyset.is_some_and(|id| succeeding.contains(&id)),
                 "{replica} waits for nobody"
@@ -134,7 +134,7 @@ impl Ledger {
             for (&number, damage) in &damage.replicas {
                 let holder = holders.iter().find(|holder| holder.replica.number == number);
                 let place = holder.expect("damage is recorded only for holders").place;
-                let is_passing = place.is_some_and(|it| self.tables.holdings[it].is_passing());
+                let is_passing = place.is_some_and(|it| self.tables.holdings.at(it).is_passing());
                 assert!(damage.unreadable.is_empty() || !is_passing, "{id} passes unreadable");
                 assert!((damage.confirmed - damage.unreadable).is_empty(), "confirmed in {id}");
             }
@@ -146,7 +146,7 @@ impl Ledger {
             );
         }
         for replica in self.tables.retired.keys() {
-            let sector = &self.tables.sectors[replica.sector];
+            let sector = self.tables.sectors.at(replica.sector);
             assert!(sector.seat_numbered(replica.number).is_none(), "{replica} is seated");
         }
     }
@@ -162,7 +162,7 @@ impl Ledger {
             promised +=
                 u64::from(if open { self.profile().sector_segments } else { sector.segments });
             if sector.segments > 0 {
-                let holding = &tables.holdings[seat.place];
+                let holding = tables.holdings.at(seat.place);
                 assert_eq!(holding.sector, sector_id, "holding of node {id}");
                 let is_closing = tables.lanes.get(sector_id).is_some_and(|lane| lane.ends_sector);
                 assert!(
@@ -179,14 +179,14 @@ impl Ledger {
         promised += node
             .repairs
             .iter()
-            .map(|new| u64::from(tables.sectors[new.sector].segments))
+            .map(|new| u64::from(tables.sectors.at(new.sector).segments))
             .sum::<u64>();
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
         let retired = || tables.retired.iter().filter(|(_, it)| it.node == id);
         assert!(!node.has_left() || retired().next().is_none(), "node {id} left with a copy");
         let (kept, offered): (Vec<_>, Vec<_>) =
             retired().partition(|(_, it)| it.kind == RetiredKind::Replaced);
-        let sizes = kept.iter().map(|(it, _)| u64::from(tables.sectors[it.sector].segments));
+        let sizes = kept.iter().map(|(it, _)| u64::from(tables.sectors.at(it.sector).segments));
         assert_eq!(sizes.sum::<u64>(), node.retired_segments, "retired on node {id}");
         assert_eq!(offered.len() as u32, node.offered_copies, "offered by node {id}");
         let handed_over = retired().filter(|(_, it)| it.handed_over);
@@ -211,7 +211,7 @@ impl Ledger {
         assert_eq!(node.positions, held.replicas + departed, "positions of node {id}");
         let proving = (0..node.proving.replicas).map(|position| {
             let place = Place { node: id, position };
-            let sector = self.as_window_opened(tables.holdings[place].sector);
+            let sector = self.as_window_opened(tables.holdings.at(place).sector);
             assert!(sector.seat_at(place).is_some(), "node {id} is challenged on another's seat");
             u64::from(sector.earning_at(place, self.head.window))
         });

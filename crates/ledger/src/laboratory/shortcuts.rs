@@ -48,12 +48,16 @@ impl Ledger {
         let place = |position| Place { node, position };
         let positions = self.tables.nodes[node].positions;
         let mut holdings: Vec<_> =
-            (0..positions).map(|at| self.tables.holdings[place(at)]).collect();
+            (0..positions).map(|at| self.tables.holdings.at(place(at))).collect();
         for position in 0..positions {
             let holding = holdings.swap_remove(dice.below(holdings.len() as u64) as usize);
-            self.tables.holdings[place(position)] = holding;
-            let seats = self.tables.sectors[holding.sector].seats.iter_mut();
-            seats.filter(|seat| seat.node() == node).for_each(|seat| seat.place = place(position));
+            self.tables.holdings.insert(place(position), holding);
+            self.tables.sectors.update(holding.sector, |sector| {
+                let seats = sector.seats.iter_mut();
+                seats
+                    .filter(|seat| seat.node() == node)
+                    .for_each(|seat| seat.place = place(position));
+            });
         }
     }
 }

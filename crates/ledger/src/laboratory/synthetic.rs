@@ -167,6 +167,6 @@ pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, lengths: &[u32]) ->
 
 /// Has the node in one seat of a sector be silent for so many slots.
 pub fn set_silence(ledger: &mut Ledger, sector: SectorId, seat: usize, slots: u32) {
-    let node = ledger.tables.sectors[sector].seats[seat].node();
+    let node = ledger.tables.sectors.at(sector).seats[seat].node();
     ledger.tables.nodes[node].silent_slots = slots;
 }

@@ -42,7 +42,7 @@ impl Ledger {
     /// A lane's chain is the batches that are listed, and all that it could still get is paid for.
     fn assert_lane(&self, lane: &Lane) {
         let id @ LaneId { sector: sector_id, segment } = lane.terms.id;
-        let (sector, is_used) = (&self.tables.sectors[sector_id], lane.chain.batches > 0);
+        let (sector, is_used) = (self.tables.sectors.at(sector_id), lane.chain.batches > 0);
         assert!(self.tables.open.contains(sector_id), "{id:?} is in a closed sector");
         assert_eq!(sector.segments, segment + u32::from(is_used), "{id:?} is not the last segment");
         assert_eq!(self.filling(sector_id), is_used.then_some(segment), "{id:?} may be sealed");
@@ -83,7 +83,7 @@ impl Ledger {
     fn assert_pads(&self) {
         let mut needed = BTreeMap::<(NodeId, PadId), PadUsage>::new();
         let mut need = |node, pad, replica: ReplicaId, segment| {
-            let seal = self.head.seals[self.tables.sectors[replica.sector].seal as usize];
+            let seal = self.head.seals[self.tables.sectors.at(replica.sector).seal as usize];
             assert_eq!(self.pad(node, pad).map(|pad| pad.seal), Some(seal), "pad of {replica}");
             let earlier = needed.insert((node, pad), PadUsage::Lent { replica, segment });
             assert!(earlier.is_none(), "pad {pad} of node {node} is lent twice");
@@ -96,7 +96,7 @@ impl Ledger {
             }
         }
         for Lane { terms, .. } in self.lanes().filter(|lane| lane.unused.is_some()) {
-            for (index, seat) in self.tables.sectors[terms.id.sector].seats.iter().enumerate() {
+            for (index, seat) in self.tables.sectors.at(terms.id.sector).seats.iter().enumerate() {
                 need(
                     seat.node(),
                     terms.nodes[index].pad,
@@ -173,7 +173,7 @@ impl Ledger {
     }
 
     fn assert_tail(&self, id: SectorId, tail: &Tail) {
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let is_open = self.tables.open.contains(id);
         assert_eq!(SectorRoot::of(&tail.data_roots), sector.data_root, "data root of {id}");
         assert_eq!(tail.data_roots.len(), sector.segments as usize, "segments of {id}");
@@ -202,7 +202,10 @@ impl Ledger {
             assert_eq!(is_committed && !is_paused, is_checked, "check of {replica}");
             needs_timer |= is_committed && is_paused;
             let is_overdue = replica_tail.is_overdue(self.head.slots, tail.filling());
-            assert!(!is_overdue || !self.tables.holdings[place].is_passing(), "{replica} passes");
+            assert!(
+                !is_overdue || !self.tables.holdings.at(place).is_passing(),
+                "{replica} passes"
+            );
             let is_running =
                 |it: &MaskedSegment| it.commit.is_none() && self.head.slots < it.overdue_from;
             needs_timer |= is_overdue || replica_tail.unsealed().any(is_running);

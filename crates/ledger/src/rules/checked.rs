@@ -18,7 +18,7 @@ impl Ledger {
     /// Copies on three nodes, one for each seat, from each of which verifiers have decoded the
     /// sector's first `count` segments. A ledger that was migrated from rules 8 may lack them.
     pub(crate) fn checked_copies(&self, id: SectorId, count: u32) -> Option<[Holder; REPLICAS]> {
-        let seats = self.tables.sectors[id].seats;
+        let seats = self.tables.sectors.at(id).seats;
         if (0..REPLICAS).all(|seat| self.is_seat_checked(id, seat, count)) {
             return Some(seats.map(|seat| Holder::seated(id, seat)));
         }
@@ -30,7 +30,7 @@ impl Ledger {
 
     /// Whether the replica that has this seat now is known to have been decoded that far.
     pub(crate) fn is_seat_checked(&self, id: SectorId, index: usize, count: u32) -> bool {
-        let seat = &self.tables.sectors[id].seats[index];
+        let seat = &self.tables.sectors.at(id).seats[index];
         let replica = seat.replica(id);
         (!replica.is_repair() || self.is_decoded(id, seat)) && self.sealed_prefix(replica) >= count
     }
@@ -42,18 +42,18 @@ impl Ledger {
         let names_a_node_twice = |count| {
             !are_on_three_nodes(&std::array::from_fn(|seat| {
                 match self.is_seat_checked(id, seat, count) {
-                    true => Holder::seated(id, self.tables.sectors[id].seats[seat]),
+                    true => Holder::seated(id, self.tables.sectors.at(id).seats[seat]),
                     false => self.first_unconfirmed(id, seat, count),
                 }
             }))
         };
         self.retired_of(id).any(|(_, it)| has_two(it.node))
-            && (1..=self.tables.sectors[id].segments).any(names_a_node_twice)
+            && (1..=self.tables.sectors.at(id).segments).any(names_a_node_twice)
     }
 
     /// The copies that are known to have been decoded that far in one seat, the latest first.
     fn checked_for(&self, id: SectorId, seat: usize, count: u32) -> Vec<Holder> {
-        let seated = Holder::seated(id, self.tables.sectors[id].seats[seat]);
+        let seated = Holder::seated(id, self.tables.sectors.at(id).seats[seat]);
         let unconfirmed = self.first_unconfirmed(id, seat, count);
         let known = [
             Some(seated).filter(|_| self.is_seat_checked(id, seat, count)),
@@ -69,7 +69,7 @@ impl Ledger {
         let is_open = |confirmed| confirmed < count || confirmed == IN_DOUBT;
         let old = self.replaced_in(id, seat).find(|(_, it)| is_open(it.confirmed_segments));
         old.and_then(|(replica, _)| self.holder(replica))
-            .unwrap_or(Holder::seated(id, self.tables.sectors[id].seats[seat]))
+            .unwrap_or(Holder::seated(id, self.tables.sectors.at(id).seats[seat]))
     }
 
     fn may_be_undecoded(&self, copy: ReplicaId) -> bool {
@@ -84,7 +84,7 @@ impl Ledger {
 
     /// How many of the sector's first segments a copy's commitment covers, before any placeholder.
     pub(super) fn sealed_prefix(&self, copy: ReplicaId) -> u32 {
-        let sealed = self.tables.sectors[copy.sector].segments - self.unsealed_segments(copy);
+        let sealed = self.tables.sectors.at(copy.sector).segments - self.unsealed_segments(copy);
         self.damage_of(copy).placeholders.iter().next().unwrap_or(sealed)
     }
 }

@@ -95,12 +95,12 @@ impl Ledger {
         let copyset = &mut self.tables.copysets[id];
         copyset.sectors.push(sector);
         copyset.unplaced -= 1;
-        self.tables.sectors[sector].copyset = Some(id);
+        self.tables.sectors.update(sector, |it| it.copyset = Some(id));
     }
 
     /// Called just before a sector is removed.
     pub(super) fn leave_copyset(&mut self, sector: SectorId) {
-        if let Some(id) = self.tables.sectors[sector].copyset {
+        if let Some(id) = self.tables.sectors.at(sector).copyset {
             self.tables.copysets[id].sectors.retain(|&other| other != sector);
             self.remove_copyset_if_unused(id);
         }
@@ -115,7 +115,7 @@ impl Ledger {
 
     /// A replica's copyset, and the index of its seat.
     fn seat_in_copyset(&self, replica: ReplicaId) -> Option<(CopysetId, usize)> {
-        let sector = &self.tables.sectors[replica.sector];
+        let sector = self.tables.sectors.at(replica.sector);
         let seat = sector.seats.iter().position(|seat| seat.number == replica.number)?;
         Some((sector.copyset?, seat))
     }
@@ -134,7 +134,7 @@ impl Ledger {
         let Some((id, seat)) = self.seat_in_copyset(replica).filter(|_| !goes_alone) else {
             return 1;
         };
-        let node_in = |sector| self.tables.sectors[sector].seats[seat].node();
+        let node_in = |sector| self.tables.sectors.at(sector).seats[seat].node();
         let members = self.tables.copysets[id].sectors.iter();
         members.filter(|&&sector| node_in(sector) == node_in(replica.sector)).count() as u64
     }
@@ -143,7 +143,7 @@ impl Ledger {
     fn successor(&self, replica: ReplicaId) -> Option<(NodeId, CopysetId)> {
         let (id, seat) = self.seat_in_copyset(replica)?;
         let host = self.host(self.tables.copysets[id].nodes[seat]);
-        let sector = &self.tables.sectors[replica.sector];
+        let sector = self.tables.sectors.at(replica.sector);
         let may_replace = !host.is_resting
             && host.id != sector.seats[seat].node()
             && host.suits(sector.segments, &self.neighbours(replica), Apart::InRegionToo);
@@ -212,7 +212,7 @@ impl Ledger {
     fn queued_in_copyset(&self, id: CopysetId, wanted: impl Fn(usize) -> bool) -> Vec<ReplicaId> {
         let members = self.tables.copysets.get(id).into_iter().flat_map(|it| &it.sectors);
         let saved =
-            members.map(|&id| (id, &self.tables.sectors[id])).filter(|it| it.1.segments > 0);
+            members.map(|&id| (id, self.tables.sectors.at(id))).filter(|it| it.1.segments > 0);
         let seats = saved.flat_map(|(id, sector)| {
             (0..REPLICAS).filter(|&seat| wanted(seat)).map(move |seat| (id, sector.seats[seat]))
         });

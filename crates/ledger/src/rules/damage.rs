@@ -43,16 +43,16 @@ impl Ledger {
 
     /// The segments of which a replica should hold the real data.
     pub(super) fn real_segments(&self, replica: ReplicaId) -> SegmentSet {
-        let segments = self.tables.sectors[replica.sector].segments;
+        let segments = self.tables.sectors.at(replica.sector).segments;
         SegmentSet::first(segments) - self.damage_of(replica).placeholders
     }
 
     /// The replica that is being challenged at this place, if it has unreadable segments.
     pub(super) fn unreadable_at(&self, place: Place) -> Option<ReplicaId> {
-        let sector = self.tables.holdings[place].sector;
+        let sector = self.tables.holdings.at(place).sector;
         let damage = self.tables.damage.get(sector)?;
         let seat = self.as_window_opened(sector).seat_at(place);
-        let seat = seat.or_else(|| self.tables.sectors[sector].seat_at(place))?;
+        let seat = seat.or_else(|| self.tables.sectors.at(sector).seat_at(place))?;
         (!damage.of(seat.number).unreadable.is_empty()).then(|| seat.replica(sector))
     }
 
@@ -167,8 +167,8 @@ impl Ledger {
 
     /// The segments that are lost, or that one holder cannot serve and no passing replica has.
     fn segments_in_doubt(&self, sector: SectorId) -> SegmentSet {
-        let seats = self.tables.sectors[sector].seats.iter();
-        let passing = seats.filter(|seat| self.tables.holdings[seat.place].is_passing());
+        let seats = self.tables.sectors.at(sector).seats.into_iter();
+        let passing = seats.filter(|seat| self.tables.holdings.at(seat.place).is_passing());
         let held = passing.map(|seat| self.real_segments(seat.replica(sector)));
         held.fold(self.unavailable_somewhere(sector), |doubted, held| doubted - held)
             | self.lost_segments(sector)
@@ -197,7 +197,7 @@ impl Ledger {
         match holder.place {
             _ if node.is_present() => false,
             Some(place) => {
-                self.tables.holdings[place].is_due(self.head.window, profile.repair_after)
+                self.tables.holdings.at(place).is_due(self.head.window, profile.repair_after)
             }
             None => node.has_left() || node.is_away(profile),
         }

@@ -128,7 +128,7 @@ impl Ledger {
         replica: ReplicaId,
         goes_alone: bool,
     ) -> Option<NodeId> {
-        let Sector { segments, seats, .. } = self.tables.sectors[replica.sector];
+        let Sector { segments, seats, .. } = self.tables.sectors.at(replica.sector);
         let rivals: Vec<_> = self.attempts(replica).map(|(_, node)| node).collect();
         let others = self.neighbours(replica);
         let is_new = |host: &Host| {
@@ -173,7 +173,7 @@ impl Ledger {
 
     /// Every node that may end up beside this replica's replacement.
     pub(super) fn neighbours(&self, replica: ReplicaId) -> Vec<Host> {
-        let seats = self.tables.sectors[replica.sector].seats;
+        let seats = self.tables.sectors.at(replica.sector).seats;
         let others = seats.iter().filter(|seat| seat.number != replica.number);
         let nodes = others.flat_map(|seat| {
             let coming = self.attempts(seat.replica(replica.sector)).map(|(_, node)| node);
@@ -218,9 +218,9 @@ impl Ledger {
         let is_for_anyone = |turn: &Turn| turn.urgency != Urgency::WithSuccessor;
         let Some(mut from) = queue.keys().next().filter(is_for_anyone) else { return Vec::new() };
         let sector = self.replica_with(from).sector;
-        let seated = self.tables.sectors[sector].seats.iter().map(|seat| seat.number);
+        let seated = self.tables.sectors.at(sector).seats.into_iter().map(|seat| seat.number);
         let last_saved = seated.fold(self.head.past.first_number_in(sector), u32::max);
-        let is_stuck = self.tables.sectors[sector].next_number - last_saved > VAIN_ATTEMPTS;
+        let is_stuck = self.tables.sectors.at(sector).next_number - last_saved > VAIN_ATTEMPTS;
         let mut dice = Dice::new(seed, "repair queue", &[]);
         if is_stuck && dice.below(2) == 0 {
             let urgency = Urgency::ALL[dice.below(Urgency::ALL.len() as u64) as usize];

@@ -50,7 +50,7 @@ impl Ledger {
         let positions = take(&mut node.owed_parts).into_iter().flat_map(swept);
         let places = positions.map(|position| Place { node: id, position });
         places
-            .filter(|&place| !self.tables.holdings[place].is_faulty_in(self.head.window))
+            .filter(|&place| !self.tables.holdings.at(place).is_faulty_in(self.head.window))
             .collect()
     }
 
@@ -64,7 +64,7 @@ impl Ledger {
         });
         for (replica, segments) in unproved.collect::<Vec<_>>() {
             if let Some(Seat { place, .. }) = self.seat_of(replica)
-                && !self.tables.holdings[place].is_faulty_in(window)
+                && !self.tables.holdings.at(place).is_faulty_in(window)
             {
                 self.owe(place, replica).awaits_sealed = Some(segments);
             }
@@ -132,10 +132,10 @@ impl Ledger {
 
     /// Whether a verdict waits for the check of a seal in this sector, on a replica that is passing.
     pub(super) fn awaits_a_seal(&self, sector: SectorId) -> bool {
-        self.tables.sectors[sector].seats.iter().any(|seat| {
+        self.tables.sectors.at(sector).seats.iter().any(|seat| {
             let debt = self.tables.debts.get((seat.node(), seat.replica(sector)));
             debt.is_some_and(|debt| debt.awaits_sealed.is_some())
-                && self.tables.holdings[seat.place].is_passing()
+                && self.tables.holdings.at(seat.place).is_passing()
         })
     }
 
@@ -160,7 +160,7 @@ impl Ledger {
     }
 
     fn debt_key(&self, place: Place) -> Option<(NodeId, ReplicaId)> {
-        let sector = self.tables.holdings[place].sector;
+        let sector = self.tables.holdings.at(place).sector;
         Some((place.node, self.as_window_opened(sector).seat_at(place)?.replica(sector)))
     }
 

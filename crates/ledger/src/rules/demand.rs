@@ -106,7 +106,7 @@ impl Ledger {
         let open = self.inspections(Scope::Demand, ReplicaId::FIRST).filter_map(|it| it.requester);
         let of_repairers = open.filter(|requester| requester.is_repairer).count();
         require(of_repairers < DEMANDS_PER_DOUBLING, Rejection::Busy)?;
-        let quota = DEMANDS_PER_REPAIRED_SEGMENT * self.tables.sectors[new.sector].segments;
+        let quota = DEMANDS_PER_REPAIRED_SEGMENT * self.tables.sectors.at(new.sector).segments;
         require(self.tables.repairs[new].demands < quota, Rejection::Unauthorised)
     }
 

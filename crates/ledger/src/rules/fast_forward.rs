@@ -39,7 +39,7 @@ impl Ledger {
         self.tables.open.insert(id, self.head.window);
         self.place_sector(id, owner, Window(u32::MAX), seed);
         self.tables.open.remove(id)?;
-        let mut sector = self.tables.sectors[id];
+        let mut sector = self.tables.sectors.at(id);
         sector.segments = self.profile().sector_segments;
         for seat in &mut sector.seats {
             seat.place = self.add_holding(seat.node(), id);
@@ -52,14 +52,15 @@ impl Ledger {
 
     /// Has a sector end with this window.
     pub fn end_with_this_window(&mut self, id: SectorId) {
-        let ends = std::mem::replace(&mut self.tables.sectors[id].ends, self.head.window);
+        let ends = self.tables.sectors.at(id).ends;
+        self.tables.sectors.update(id, |it| it.ends = self.head.window);
         self.tables.endings.remove((ends, id));
         self.tables.endings.insert((self.head.window, id), ());
     }
 
     /// The nodes in a sector's seats.
     pub fn nodes_of(&self, sector: SectorId) -> [NodeId; REPLICAS] {
-        self.tables.sectors[sector].seats.map(|seat| seat.node())
+        self.tables.sectors.at(sector).seats.map(|seat| seat.node())
     }
 
     /// The sectors in which a node has a seat.

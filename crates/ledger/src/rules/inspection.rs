@@ -24,7 +24,7 @@ impl Ledger {
 
     /// Asks for all of a repaired replica. Its pay, and the bounty for making it, wait for that.
     pub(super) fn inspect_later(&mut self, replica: ReplicaId, bounty: Credits) {
-        let segments = self.tables.sectors[replica.sector].segments;
+        let segments = self.tables.sectors.at(replica.sector).segments;
         let inspection = self.inspection_of(Scope::Backlog, replica, 0..segments);
         let node = &mut self.tables.nodes[inspection.node];
         node.withheld += bounty;
@@ -36,10 +36,13 @@ impl Ledger {
     /// Whether a sector that has ended is kept for the decode of a repair, on which its node's
     /// pay depends. Verifiers have as long for that as for a redemption.
     pub(super) fn awaits_a_decode(&self, id: SectorId) -> bool {
-        let sector = &self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let is_awaited = |seat: &Seat| {
             self.inspection(Scope::Backlog, seat.replica(id)).is_some()
-                && !self.tables.holdings[seat.place]
+                && !self
+                    .tables
+                    .holdings
+                    .at(seat.place)
                     .is_due(self.head.window, self.profile().repair_after)
         };
         self.has_rules_11()
@@ -75,7 +78,7 @@ impl Ledger {
         let mut places = (0..node.positions).map(|position| Place { node: id, position });
         if node.refuses_to_serve(self.profile())
             && node.is_present()
-            && places.all(|place| self.tables.holdings[place].health.is_lost())
+            && places.all(|place| self.tables.holdings.at(place).health.is_lost())
         {
             self.tables.nodes[id].unserved = self.profile().repair_after.saturating_sub(1);
         }
@@ -85,10 +88,10 @@ impl Ledger {
         let node = Some(&self.tables.nodes[id])
             .filter(|node| node.is_present() && node.proving.replicas > 0)?;
         let place = Place { node: id, position: dice.below(node.proving.replicas.into()) as u32 };
-        let holding = &self.tables.holdings[place];
+        let holding = self.tables.holdings.at(place);
         // A replica that is known to be damaged says nothing about the node's will to serve.
         let telling = holding.is_passing() || node.refuses_to_serve(self.profile());
-        let sector = &self.tables.sectors[holding.sector];
+        let sector = self.tables.sectors.at(holding.sector);
         let replica = sector.seat_at(place).filter(|_| telling)?.replica(holding.sector);
         let filling: SegmentSet = self.filling(holding.sector).into_iter().collect();
         let segment = draw_segment(dice, self.real_segments(replica) - filling)?;
@@ -102,7 +105,7 @@ impl Ledger {
         replica: ReplicaId,
         segments: Range<u32>,
     ) -> Inspection {
-        let sector = &self.tables.sectors[replica.sector];
+        let sector = self.tables.sectors.at(replica.sector);
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
         // A replaced copy's tail is not sealed any further, so its node redeems that part by serving

@@ -154,7 +154,7 @@ impl Ledger {
         let accusers = &mut self.tables.lanes[id.sector].accusers[accused];
         accusers.insert(seat);
         if accusers.len() == self.committee().one_honest() {
-            self.forfeit_for_forgery(self.tables.sectors[id.sector].seats[accused].node(), 1);
+            self.forfeit_for_forgery(self.tables.sectors.at(id.sector).seats[accused].node(), 1);
         }
     }
 
@@ -190,7 +190,7 @@ impl Ledger {
     /// Freezes the lanes whose rent has run out, or that have a node which is not waited for.
     pub(super) fn freeze_useless_lanes(&mut self) {
         self.freeze_lanes(|ledger, lane| {
-            let seats = ledger.tables.sectors[lane.terms.id.sector].seats;
+            let seats = ledger.tables.sectors.at(lane.terms.id.sector).seats;
             lane.unused.is_some_and(|unused| unused.expires <= ledger.head.tick)
                 || seats.iter().any(|seat| ledger.is_given_up_on(seat.node()))
         });
@@ -252,14 +252,15 @@ impl Ledger {
         self.tables.receipted.remove(sector);
         self.refund_lane(&lane);
         if lane.chain.batches == 0 {
-            for (seat, node) in self.tables.sectors[sector].seats.into_iter().zip(&lane.terms.nodes)
+            for (seat, node) in
+                self.tables.sectors.at(sector).seats.into_iter().zip(&lane.terms.nodes)
             {
                 self.set_pad_usage(seat.node(), node.pad, PadUsage::Free);
             }
         } else {
             self.complete_last_segment(sector);
         }
-        let segments = self.tables.sectors[sector].segments;
+        let segments = self.tables.sectors.at(sector).segments;
         let is_full = segments == self.profile().sector_segments;
         if lane.ends_sector || lane.chain.batches == 0 || is_full {
             self.close_sector(sector);

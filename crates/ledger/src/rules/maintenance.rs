@@ -47,9 +47,9 @@ impl Ledger {
         if !self.tables.nodes[place.node].is_in_maintenance() {
             return false;
         }
-        let id = self.tables.holdings[place].sector;
-        let seat = self.tables.sectors[id].seat_at(place);
-        seat.is_some_and(|seat| self.may_be_intact(id, seat)) && self.others_pass(id, place)
+        let id = self.tables.holdings.at(place).sector;
+        let seat = self.tables.sectors.at(id).seat_at(place);
+        seat.is_some_and(|seat| self.may_be_intact(id, &seat)) && self.others_pass(id, place)
     }
 
     /// Whether maintenance spares this replica's node the fee for replacing it. It does so only when
@@ -59,7 +59,8 @@ impl Ledger {
     }
 
     fn others_pass(&self, id: SectorId, place: Place) -> bool {
-        let mut others = self.tables.sectors[id].seats.iter().filter(|seat| seat.place != place);
+        let mut others =
+            self.tables.sectors.at(id).seats.into_iter().filter(|seat| seat.place != place);
         others.all(|seat| {
             self.is_present(seat.node()) && self.is_healthy(seat.replica(id), seat.place)
         })
@@ -67,7 +68,7 @@ impl Ledger {
 
     /// Whether nothing but missed proofs speaks against a copy.
     fn may_be_intact(&self, sector: SectorId, seat: &Seat) -> bool {
-        !self.tables.holdings[seat.place].health.is_lost()
+        !self.tables.holdings.at(seat.place).health.is_lost()
             && self.damage_of(seat.replica(sector)).unreadable.is_empty()
             && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
     }

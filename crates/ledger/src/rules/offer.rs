@@ -34,7 +34,7 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let (node, offered) = self.check_offered_segments(author, sector, segments)?;
         let replica = self.new_replica(sector);
-        let count = self.tables.sectors[sector].segments;
+        let count = self.tables.sectors.at(sector).segments;
         self.request_recheck(Inspection {
             node,
             commitment: Commitment::of(&[]),
@@ -100,7 +100,7 @@ impl Ledger {
 
     fn unserved_segments(&self, sector: SectorId) -> SegmentSet {
         let present = self.holders(sector).filter(|it| self.is_present(it.node));
-        present.fold(SegmentSet::first(self.tables.sectors[sector].segments), |unserved, it| {
+        present.fold(SegmentSet::first(self.tables.sectors.at(sector).segments), |unserved, it| {
             unserved - (self.real_segments(it.replica) - self.damage_of(it.replica).unreadable)
         })
     }

@@ -65,9 +65,8 @@ impl Ledger {
         let waits = self.tables.pad_waits.iter();
         let ahead = waits.filter(|&(payer, it)| own.is_none_or(|own| (it.since, payer) < own));
         let theirs = ahead.filter_map(|(_, wait)| self.tables.sectors.get(wait.sector));
-        let is_rival = |it: &&Sector| {
-            it.seal == sector.seal && it.seats.iter().any(|seat| seat.node() == node)
-        };
+        let is_rival =
+            |it: &Sector| it.seal == sector.seal && it.seats.iter().any(|seat| seat.node() == node);
         theirs.filter(is_rival).count()
     }
 
@@ -94,7 +93,7 @@ impl Ledger {
                 self.close_sector(id);
                 continue;
             }
-            let (Sector { seats, seal, .. }, mut is_served) = (self.tables.sectors[id], true);
+            let (Sector { seats, seal, .. }, mut is_served) = (self.tables.sectors.at(id), true);
             for node in seats.map(|seat| seat.node()) {
                 let wanted = wanted.entry((node, seal)).or_default();
                 *wanted += 1;

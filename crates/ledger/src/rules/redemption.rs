@@ -42,7 +42,7 @@ const EXPIRIES_PER_SLOT: usize = 512;
 
 impl Ledger {
     fn is_forged(&self, sector: SectorId, seat: &Seat) -> bool {
-        self.tables.holdings[seat.place].health == Health::Forfeited
+        self.tables.holdings.at(seat.place).health == Health::Forfeited
             || self.replica_tail(seat.replica(sector)).is_some_and(|it| it.has_false_commit)
     }
 
@@ -54,7 +54,7 @@ impl Ledger {
     /// The window in which a replica that was given up would have become due, had its node kept
     /// quiet. `None` for any other replica, and when no other passes.
     fn due_if_hidden(&self, sector: SectorId, seat: &Seat) -> Option<Window> {
-        let (holding, now) = (self.tables.holdings[seat.place], self.head.window);
+        let (holding, now) = (self.tables.holdings.at(seat.place), self.head.window);
         let excused_until = self.tables.nodes[seat.node()].maintenance_until;
         let from = excused_until.map_or(now, |until| until.after(1));
         let strikes_left = self.profile().repair_after.checked_sub(holding.strikes_before(now))?;
@@ -71,7 +71,7 @@ impl Ledger {
         seat: &Seat,
         is_spared_the_fee: bool,
     ) -> Credits {
-        let Sector { segments, ends, .. } = self.tables.sectors[sector];
+        let Sector { segments, ends, .. } = self.tables.sectors.at(sector);
         let is_forged = self.is_forged(sector, seat);
         let is_admitted = !is_forged && !self.owes_a_seal(seat.replica(sector));
         let due = self.due_if_hidden(sector, seat).filter(|_| is_admitted);
@@ -113,7 +113,7 @@ impl Ledger {
         let node = self.check_redemption(author, replicas)?;
         for &replica in replicas {
             if self.may_redeem(node, replica) {
-                let segments = 0..self.tables.sectors[replica.sector].segments;
+                let segments = 0..self.tables.sectors.at(replica.sector).segments;
                 self.tables.nodes[node].redeeming.push(replica);
                 self.request(self.inspection_of(Scope::Backlog, replica, segments));
             }
@@ -211,7 +211,7 @@ impl Ledger {
     /// the owner may have lost data and the replica was due, or a seal was never shown, or it is in
     /// overtime. The owner gets that, once the node has had its time to prove the copy.
     pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
-        let Sector { owner, seats, ends, .. } = self.tables.sectors[sector];
+        let Sector { owner, seats, ends, .. } = self.tables.sectors.at(sector);
         let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
         let may_wait =
             self.has_rules_12() && self.head.window < ends.after(self.profile().redeem_windows);
@@ -234,7 +234,8 @@ impl Ledger {
     /// Whether a replica that was charged in its seat, as its term ended, has proved itself since.
     fn passes_again(&self, replica: ReplicaId) -> bool {
         let passes = |seat: Seat| {
-            self.tables.holdings[seat.place].is_passing() && self.is_decoded(replica.sector, &seat)
+            self.tables.holdings.at(seat.place).is_passing()
+                && self.is_decoded(replica.sector, &seat)
         };
         self.has_rules_12()
             && self.seat_of(replica).is_some_and(passes)
@@ -243,7 +244,7 @@ impl Ledger {
 
     pub(super) fn suspensions_in(&self, sector: SectorId) -> Vec<(NodeId, ReplicaId)> {
         let kept =
-            self.tables.kept_for_proof.get(sector).map(|()| self.tables.sectors[sector].seats);
+            self.tables.kept_for_proof.get(sector).map(|()| self.tables.sectors.at(sector).seats);
         let seated = kept.into_iter().flatten().map(|seat| (seat.node(), seat.replica(sector)));
         let retired = self.retired_of(sector).map(|(replica, retired)| (retired.node, replica));
         retired.chain(seated).filter(|&key| self.tables.suspensions.contains(key)).collect()
@@ -254,10 +255,10 @@ impl Ledger {
     fn forfeit_to_successor(&mut self, node: NodeId, replica: ReplicaId) {
         let forfeit = self.forfeit_suspended(node, replica);
         if self.tables.kept_for_proof.contains(replica.sector) {
-            return self.credit(self.tables.sectors[replica.sector].owner, forfeit);
+            return self.credit(self.tables.sectors.at(replica.sector).owner, forfeit);
         }
         let index = usize::from(self.tables.retired[replica].seat);
-        let seat = self.tables.sectors[replica.sector].seats[index];
+        let seat = self.tables.sectors.at(replica.sector).seats[index];
         if self.is_decoded(replica.sector, &seat) {
             self.tables.nodes[seat.node()].earnings += forfeit;
         } else if self.inspection(Scope::Backlog, seat.replica(replica.sector)).is_some() {

@@ -45,7 +45,7 @@ impl Ledger {
     /// A lane that has batches pays no rent, so then this changes nothing.
     pub(super) fn renew_rent(&mut self, id: SectorId) -> Result<(), Rejection> {
         let Some(unused) = self.tables.lanes[id].unused else { return Ok(()) };
-        let sector = self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let rent = self.rent(&sector);
         self.put_in_escrow(sector.owner, rent)?;
         self.settle_rent(sector.owner, &unused);
@@ -57,7 +57,7 @@ impl Ledger {
 
     /// The first batch buys the segment, and each of the others pays a fee.
     pub(super) fn charge_for_batches(&mut self, id: SectorId, count: u32) {
-        let (sector, unused) = (self.tables.sectors[id], self.tables.lanes[id].unused.take());
+        let (sector, unused) = (self.tables.sectors.at(id), self.tables.lanes[id].unused.take());
         if let Some(unused) = &unused {
             self.settle_rent(sector.owner, unused);
             // Windows may have closed since the price was put down.

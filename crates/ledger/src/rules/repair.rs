@@ -16,10 +16,10 @@ impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
     pub(super) fn queue_repairs(&mut self, sector: SectorId) {
         let by_survivors = Urgency::ALL[self.passing_replicas(sector)];
-        for seat in self.tables.sectors[sector].seats {
+        for seat in self.tables.sectors.at(sector).seats {
             let replica = seat.replica(sector);
             self.take_turn(seat.place);
-            let health = self.tables.holdings[seat.place].health;
+            let health = self.tables.holdings.at(seat.place).health;
             // One that is failing is not handed over, or giving notice would excuse its loss.
             // Nor is one that has yet to be sealed and decoded, or it would excuse a forgery.
             let is_leaving = self.tables.nodes[seat.node()].standing == Standing::Leaving
@@ -39,7 +39,7 @@ impl Ledger {
 
     /// Whether a failing replica is due, and not in the queue.
     pub(super) fn may_need_queueing(&self, place: Place) -> bool {
-        self.tables.holdings[place].is_due(self.head.window, self.profile().repair_after)
+        self.tables.holdings.at(place).is_due(self.head.window, self.profile().repair_after)
             && !self.is_queued(place)
     }
 
@@ -66,13 +66,13 @@ impl Ledger {
 
     /// The replica whose turn it is.
     pub(crate) fn replica_with(&self, turn: Turn) -> ReplicaId {
-        let sector = self.tables.holdings[turn.place()].sector;
-        let seat = self.tables.sectors[sector].seat_at(turn.place());
+        let sector = self.tables.holdings.at(turn.place()).sector;
+        let seat = self.tables.sectors.at(sector).seat_at(turn.place());
         seat.expect("a replica leaves the queue with its seat").replica(sector)
     }
 
     pub(super) fn is_due(&self, seat: &Seat) -> bool {
-        let holding = &self.tables.holdings[seat.place];
+        let holding = self.tables.holdings.at(seat.place);
         holding.is_due(self.head.window, self.profile().repair_after)
             && !self.is_excused(seat.place)
             && self.is_in_term(holding.sector)
@@ -81,13 +81,13 @@ impl Ledger {
     /// Whether maintenance has come to excuse a failing replica since it was queued.
     pub(super) fn is_reprieved(&self, replica: ReplicaId) -> bool {
         self.seat_of(replica).is_some_and(|Seat { place, .. }| {
-            !self.tables.holdings[place].is_passing() && self.is_excused(place)
+            !self.tables.holdings.at(place).is_passing() && self.is_excused(place)
         })
     }
 
     /// Whether some holder that answers slots may have a segment to copy.
     pub(super) fn has_a_source(&self, sector: SectorId) -> bool {
-        let segments = SegmentSet::first(self.tables.sectors[sector].segments);
+        let segments = SegmentSet::first(self.tables.sectors.at(sector).segments);
         self.holders(sector).any(|holder| self.is_present(holder.node))
             && self.unavailable_everywhere(sector) != segments
     }
@@ -107,7 +107,7 @@ impl Ledger {
         let is_spared_the_fee = inherited
             .unwrap_or_else(|| seat.is_some_and(|it| self.is_spared_the_fee(old.sector, &it)));
         let replica = self.new_replica(old.sector);
-        let segments = self.tables.sectors[old.sector].segments;
+        let segments = self.tables.sectors.at(old.sector).segments;
         let repair = Repair {
             node,
             replaces: old.number,
@@ -128,8 +128,8 @@ impl Ledger {
 
     /// A replica number that this sector has never had.
     pub(super) fn new_replica(&mut self, sector: SectorId) -> ReplicaId {
-        let number = self.tables.sectors[sector].next_number;
-        self.tables.sectors[sector].next_number = number + 1;
+        let number = self.tables.sectors.at(sector).next_number;
+        self.tables.sectors.update(sector, |it| it.next_number = number + 1);
         ReplicaId { sector, number }
     }
 
@@ -138,7 +138,7 @@ impl Ledger {
     pub(super) fn save_repair(&mut self, new: ReplicaId, repair: &Repair, commitment: Commitment) {
         let &Repair { node, replaces, was_due, is_spared_the_fee, placeholders, .. } = repair;
         let id = new.sector;
-        let sector = self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         let Some(index) = sector.seats.iter().position(|seat| seat.number == replaces) else {
             return;
         };
@@ -178,7 +178,7 @@ impl Ledger {
         let mut seats = sector.seats;
         seats[index] = Seat { place, number: new.number, commitment };
         self.change_damage(id, |it| it.of_mut(new.number).placeholders = placeholders);
-        let mut changed = Sector { seats, ..self.tables.sectors[id] };
+        let mut changed = Sector { seats, ..self.tables.sectors.at(id) };
         changed.unsealed[index] = 0;
         self.recounting(id, |ledger| ledger.change_sector(id, changed));
         self.tables.nodes[node].held.segments += u64::from(sector.segments);

@@ -42,7 +42,7 @@ impl Ledger {
         roots: &[SealedRoot],
     ) -> Result<&Repair, Rejection> {
         let repair = self.own_repair(author, new)?;
-        let segments = self.tables.sectors[new.sector].segments;
+        let segments = self.tables.sectors.at(new.sector).segments;
         require(roots.len() == segments as usize, Rejection::WrongRoots)?;
         Ok(repair)
     }
@@ -82,7 +82,7 @@ impl Ledger {
         let debut = Debut {
             claim: Claim::Repair,
             replica: new,
-            segments: 0..self.tables.sectors[new.sector].segments,
+            segments: 0..self.tables.sectors.at(new.sector).segments,
             commitment: repair.progress?.commitment,
         };
         Some((repair.node, debut))
@@ -110,7 +110,7 @@ impl Ledger {
             Finding::Sound => self.advance_repair(new, |progress| progress.inspected = true),
             Finding::Undelivered => self.refuse_repair(new),
             Finding::Forged => {
-                self.forfeit_for_forgery(node, self.tables.sectors[new.sector].segments);
+                self.forfeit_for_forgery(node, self.tables.sectors.at(new.sector).segments);
                 self.refuse_repair(new);
             }
         }
@@ -139,7 +139,7 @@ impl Ledger {
     /// Ends a repair, if it is under way, through no fault of its node.
     pub(super) fn call_off_repair(&mut self, new: ReplicaId) {
         if let Some(repair) = self.take_repair(new) {
-            let segments = self.tables.sectors[new.sector].segments;
+            let segments = self.tables.sectors.at(new.sector).segments;
             self.tables.nodes[repair.node].unpromise(segments);
         }
     }

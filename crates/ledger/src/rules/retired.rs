@@ -37,7 +37,7 @@ impl Holder {
 impl Ledger {
     /// Every copy of a sector that a node is meant to have, the seated ones first.
     pub(crate) fn holders(&self, sector: SectorId) -> impl Iterator<Item = Holder> {
-        let seated = self.tables.sectors[sector].seats.map(|seat| Holder::seated(sector, seat));
+        let seated = self.tables.sectors.at(sector).seats.map(|seat| Holder::seated(sector, seat));
         let retired = self.retired_of(sector).map(|(replica, Retired { node, commitment, .. })| {
             Holder { replica, node, commitment, place: None }
         });
@@ -60,7 +60,9 @@ impl Ledger {
         let node = &mut self.tables.nodes[retired.node];
         match retired.kind {
             RetiredKind::Offered => node.offered_copies += 1,
-            _ => node.retired_segments += u64::from(self.tables.sectors[replica.sector].segments),
+            _ => {
+                node.retired_segments += u64::from(self.tables.sectors.at(replica.sector).segments)
+            }
         }
         node.handed_over += u32::from(retired.handed_over);
         self.tables.retired.insert(replica, retired);
@@ -71,7 +73,9 @@ impl Ledger {
         let node = &mut self.tables.nodes[retired.node];
         match retired.kind {
             RetiredKind::Offered => node.offered_copies -= 1,
-            _ => node.retired_segments -= u64::from(self.tables.sectors[replica.sector].segments),
+            _ => {
+                node.retired_segments -= u64::from(self.tables.sectors.at(replica.sector).segments)
+            }
         }
         node.handed_over -= u32::from(retired.handed_over);
         Some(retired)
@@ -107,13 +111,18 @@ impl Ledger {
 
     /// The segments that are lost, or that some seated replica has a placeholder for.
     pub(super) fn gaps(&self, sector: SectorId) -> SegmentSet {
-        let seats = self.tables.sectors[sector].seats.iter();
+        let seats = self.tables.sectors.at(sector).seats.into_iter();
         let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
         placeholders.fold(self.lost_segments(sector), |all, one| all | one)
     }
 
-    fn sound_seats(&self, sector: SectorId) -> impl Iterator<Item = &Seat> {
-        self.tables.sectors[sector].seats.iter().filter(move |seat| self.is_sound(sector, seat))
+    fn sound_seats(&self, sector: SectorId) -> impl Iterator<Item = Seat> {
+        self.tables
+            .sectors
+            .at(sector)
+            .seats
+            .into_iter()
+            .filter(move |seat| self.is_sound(sector, seat))
     }
 
     /// Whether a replica that has no seat had one in this window, whose slots go on asking for it.
@@ -147,7 +156,7 @@ impl Ledger {
         own.filter(|&it| self.role(it) != Role::InUse)
             .filter(|&it| (self.real_segments(it) - covered).is_empty())
             .fold(SegmentSet::EMPTY, |all, copy| {
-                let sealed = self.tables.sectors[sector].segments - self.unsealed_segments(copy);
+                let sealed = self.tables.sectors.at(sector).segments - self.unsealed_segments(copy);
                 all | (self.real_segments(copy) & SegmentSet::first(sealed))
             })
     }
@@ -159,7 +168,7 @@ impl Ledger {
         let has_stand_ins = match kind {
             RetiredKind::Offered => !self.is_short_of_replicas(sector),
             RetiredKind::Replaced => {
-                self.is_sound(sector, &self.tables.sectors[sector].seats[usize::from(seat)])
+                self.is_sound(sector, &self.tables.sectors.at(sector).seats[usize::from(seat)])
                     && self.sound_seats(sector).count() >= 2
                     && !self.tables.suspensions.contains((node, copy))
             }
@@ -170,7 +179,7 @@ impl Ledger {
     /// Takes each old copy that is superseded off the list.
     pub(super) fn release_superseded(&mut self, sector: SectorId) {
         let may_be_named = self.needs_old_copies_for_certificate(sector);
-        let seats = self.tables.sectors[sector].seats;
+        let seats = self.tables.sectors.at(sector).seats;
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
             if retired.kind == RetiredKind::Replaced {
                 if may_be_named {
@@ -222,7 +231,7 @@ impl Ledger {
     /// Whether verifiers have decoded all of the repaired replica in this seat, and it is not lost.
     pub(crate) fn is_decoded(&self, sector: SectorId, seat: &Seat) -> bool {
         self.inspection(Scope::Backlog, seat.replica(sector)).is_none()
-            && !self.tables.holdings[seat.place].health.is_lost()
+            && !self.tables.holdings.at(seat.place).health.is_lost()
     }
 
     /// Releases every old copy of a sector that is ending.

@@ -50,8 +50,8 @@ impl Ledger {
     /// its pay for the window goes back to the payer. By itself this leads to no repair.
     pub(super) fn mark_faulty(&mut self, place: Place, cause: Cause) {
         let window = self.head.window;
-        if !self.tables.holdings[place].is_faulty_in(window) {
-            self.tables.holdings[place].record_fault(window);
+        if !self.tables.holdings.at(place).is_faulty_in(window) {
+            self.tables.holdings.update(place, |it| it.record_fault(window));
             let node = &mut self.tables.nodes[place.node];
             node.faulty.replicas += 1;
             cause.count_in(&mut node.faults);
@@ -63,7 +63,7 @@ impl Ledger {
     /// A miss that is certainly the node's own is also a strike, which counts towards repair,
     /// unless maintenance excuses it.
     pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
-        let (holding, window) = (self.tables.holdings[place], self.head.window);
+        let (holding, window) = (self.tables.holdings.at(place), self.head.window);
         let is_first = !holding.has_strike_in(window);
         // It is due without strikes, which then only show when a hidden loss would have been.
         let is_given_up_in_maintenance =
@@ -74,7 +74,7 @@ impl Ledger {
             self.mark_faulty(place, if is_down { Cause::Maintenance } else { cause });
         } else if is_strike {
             self.mark_faulty(place, cause);
-            self.tables.holdings[place].record_strike();
+            self.tables.holdings.update(place, Holding::record_strike);
         }
         let health = match (holding.health, cause) {
             (lost, _) if lost.is_lost() => lost,
@@ -93,7 +93,7 @@ impl Ledger {
 
     /// Gives one replica's pay for this window back to its payer.
     fn return_pay(&mut self, place: Place) {
-        let sector = *self.as_window_opened(self.tables.holdings[place].sector);
+        let sector = self.as_window_opened(self.tables.holdings.at(place).sector);
         let segments = sector.earning_at(place, self.head.window);
         self.tables.nodes[place.node].faulty.segments += u64::from(segments);
         let pay = self.profile().prices.segment_window.times(segments);
@@ -104,7 +104,7 @@ impl Ledger {
         if swept {
             self.make_up(place, None);
         }
-        let holding = self.tables.holdings[place];
+        let holding = self.tables.holdings.at(place);
         let window = self.head.window;
         let missed_in_maintenance =
             holding.is_faulty_in(window) && self.tables.nodes[place.node].is_in_maintenance();
@@ -129,7 +129,7 @@ impl Ledger {
         let own = |replica| self.seat_of(replica).filter(|seat| seat.node() == node);
         let seats: Option<Vec<_>> = replicas.iter().map(|&replica| own(replica)).collect();
         for seat in seats.ok_or(Rejection::NotFound)? {
-            if !self.tables.holdings[seat.place].health.is_lost() {
+            if !self.tables.holdings.at(seat.place).health.is_lost() {
                 self.set_health(seat.place, Health::GivenUp);
             }
         }
@@ -140,7 +140,7 @@ impl Ledger {
     /// strikes keep it due until it does pass. A repair must be decoded anew, as it may never have been.
     pub(super) fn deal_back(&mut self, replica: ReplicaId) {
         let Some(Seat { place, .. }) = self.seat_of(replica) else { return };
-        let holding = self.tables.holdings[place];
+        let holding = self.tables.holdings.at(place);
         if self.has_rules_11()
             && holding.health == Health::GivenUp
             && holding.strikes_before(self.head.window) >= self.profile().repair_after
@@ -157,8 +157,9 @@ impl Ledger {
     pub(super) fn gives_up_only_new(&self, key: PublicKey, replicas: &[ReplicaId]) -> bool {
         let Ok(node) = self.as_node(key) else { return false };
         let mut named = BTreeSet::new();
-        let is_held =
-            |seat: Seat| seat.node() == node && !self.tables.holdings[seat.place].health.is_lost();
+        let is_held = |seat: Seat| {
+            seat.node() == node && !self.tables.holdings.at(seat.place).health.is_lost()
+        };
         !replicas.is_empty()
             && replicas.iter().all(|&it| self.seat_of(it).is_some_and(is_held) && named.insert(it))
     }
@@ -168,7 +169,7 @@ impl Ledger {
         if self.tables.departed.contains(place) {
             return;
         }
-        let sector = self.tables.holdings[place].sector;
+        let sector = self.tables.holdings.at(place).sector;
         self.count_health(place, health);
         if health != Health::Passing {
             self.close_sector(sector);
@@ -177,29 +178,33 @@ impl Ledger {
     }
 
     fn count_health(&mut self, place: Place, health: Health) {
-        let sector = self.tables.holdings[place].sector;
-        let was_failing = !self.tables.holdings[place].is_passing();
-        self.recounting(sector, |ledger| ledger.tables.holdings[place].health = health);
+        let sector = self.tables.holdings.at(place).sector;
+        let was_failing = !self.tables.holdings.at(place).is_passing();
+        self.recounting(sector, |ledger| {
+            ledger.tables.holdings.update(place, |it| it.health = health)
+        });
         let node = &mut self.tables.nodes[place.node];
         node.failing = node.failing + u32::from(health != Health::Passing) - u32::from(was_failing);
     }
 
     /// Whether a replica passes its challenges and has every segment that is not lost.
     pub(crate) fn is_healthy(&self, replica: ReplicaId, place: Place) -> bool {
-        self.tables.holdings[place].is_passing() && self.missing_segments(replica).is_empty()
+        self.tables.holdings.at(place).is_passing() && self.missing_segments(replica).is_empty()
     }
 
     pub(crate) fn passing_replicas(&self, sector: SectorId) -> usize {
-        let seats = self.tables.sectors[sector].seats.iter();
+        let seats = self.tables.sectors.at(sector).seats.into_iter();
         seats.filter(|seat| self.is_healthy(seat.replica(sector), seat.place)).count()
     }
 
     /// For `status`, a replica that only its node's silence failed passes again with its next opening.
     /// Repair and deletion wait for the sweep of a later window, as [`Self::is_healthy`] does.
     pub(crate) fn is_under_replicated(&self, sector: SectorId) -> bool {
-        self.tables.sectors[sector].seats.iter().any(|seat| {
-            !matches!(self.tables.holdings[seat.place].health, Health::Passing | Health::Returned)
-                || !self.missing_segments(seat.replica(sector)).is_empty()
+        self.tables.sectors.at(sector).seats.iter().any(|seat| {
+            !matches!(
+                self.tables.holdings.at(seat.place).health,
+                Health::Passing | Health::Returned
+            ) || !self.missing_segments(seat.replica(sector)).is_empty()
         })
     }
 
@@ -207,7 +212,7 @@ impl Ledger {
     pub(crate) fn seat_of(&self, replica: ReplicaId) -> Option<Seat> {
         let sector =
             self.tables.sectors.get(replica.sector).filter(|sector| sector.segments > 0)?;
-        sector.seat_numbered(replica.number).copied()
+        sector.seat_numbered(replica.number)
     }
 
     /// Takes a replica off its node's hands. Its holding stays until the window closes.
@@ -223,7 +228,7 @@ impl Ledger {
         }
         self.unseat_tail(replica);
         self.unseat_fresh(seat.node(), replica);
-        let sector = &self.tables.sectors[sector];
+        let sector = self.tables.sectors.at(sector);
         let node = &mut self.tables.nodes[seat.node()];
         node.held.replicas -= 1;
         node.held.segments -= u64::from(sector.sealed_at(seat.place));
@@ -245,8 +250,10 @@ impl Ledger {
             if let Some(turn) = self.take_turn(last) {
                 self.tables.repair_queue.insert(Turn::new(turn.urgency, gap), ());
             }
-            let seats = self.tables.sectors[moved.sector].seats.iter_mut();
-            seats.filter(|seat| seat.place == last).for_each(|seat| seat.place = gap);
+            self.tables.sectors.update(moved.sector, |sector| {
+                let seats = sector.seats.iter_mut();
+                seats.filter(|seat| seat.place == last).for_each(|seat| seat.place = gap);
+            });
         }
     }
 }

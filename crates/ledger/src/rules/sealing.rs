@@ -172,7 +172,7 @@ impl Ledger {
 
     /// Whether the node has given this replica up, or a segment that is checked is known to be damaged.
     fn admits_loss(&self, Inspection { replica, segments, .. }: &Inspection) -> bool {
-        let health = self.seat_of(*replica).map(|seat| self.tables.holdings[seat.place].health);
+        let health = self.seat_of(*replica).map(|seat| self.tables.holdings.at(seat.place).health);
         let unreadable = self.damage_of(*replica).unreadable;
         health == Some(Health::GivenUp) || segments.clone().any(|it| unreadable.contains(it))
     }
@@ -202,7 +202,7 @@ impl Ledger {
         tail.sealed.extend(commits.map(|commit| commit.root));
 
         // A replica that takes batches is one of the first three, so its number is its seat.
-        let mut sector = self.tables.sectors[id];
+        let mut sector = self.tables.sectors.at(id);
         sector.seats[replica.number as usize].commitment = commitment;
         sector.unsealed[replica.number as usize] -= segments.len() as u8;
         self.change_sector(id, sector);

@@ -127,7 +127,7 @@ impl Ledger {
         }
 
         for Asked { place, swept, missed } in self.asked_of(id, round, turn, seed, miss) {
-            let lost = self.tables.holdings[place].health.is_lost().then_some(Cause::Lost);
+            let lost = self.tables.holdings.at(place).health.is_lost().then_some(Cause::Lost);
             let unreadable = if silent_slots == 0 { self.unreadable_at(place) } else { None };
             unreadable.into_iter().for_each(|replica| self.recheck(replica));
             let cause = lost.or(missed.then_some(Cause::Unopened)).or(all_fail);

@@ -44,7 +44,7 @@ impl Ledger {
 
     /// An unclosed lane's nodes with their seats, but for any that is leaving and has fallen silent.
     pub fn awaited_nodes(&self, id: LaneId) -> impl Iterator<Item = (usize, Peer)> {
-        let seats = self.lane(id).map(|_| self.tables.sectors[id.sector].seats);
+        let seats = self.lane(id).map(|_| self.tables.sectors.at(id.sector).seats);
         seats.into_iter().flatten().enumerate().filter_map(|(seat, holder)| {
             let node = &self.tables.nodes[holder.node()];
             let is_gone = node.standing == Standing::Leaving && node.is_away(self.profile());

@@ -72,11 +72,11 @@ impl Ledger {
         tail.filled_pages.truncate(segment as usize);
         tail.filled_pages.push(end_page);
         let data_root = SectorRoot::of(&tail.data_roots);
-        self.change_sector(id, Sector { data_root, ..self.tables.sectors[id] });
+        self.change_sector(id, Sector { data_root, ..self.tables.sectors.at(id) });
     }
 
     pub(super) fn start_segment(&mut self, id: SectorId, pads: [PadId; REPLICAS]) {
-        let mut sector = self.tables.sectors[id];
+        let mut sector = self.tables.sectors.at(id);
         if sector.segments == 0 {
             self.head.totals.saved_sectors += 1;
             let mut tail = Tail::default();
@@ -111,7 +111,7 @@ impl Ledger {
     /// Lets the nodes seal the segment whose lane has closed.
     pub(super) fn complete_last_segment(&mut self, id: SectorId) {
         self.tail_mut(id).filling_until = None;
-        let sector = self.tables.sectors[id];
+        let sector = self.tables.sectors.at(id);
         self.leave_time_to_seal(id, sector.segments - 1);
         for seat in sector.seats {
             self.change_pool(seat.node());
@@ -249,7 +249,7 @@ impl Ledger {
     /// Only what is sealed when a window opens earns in it. The rest goes back to the payer.
     pub(super) fn return_pay_for_tails(&mut self) {
         for id in self.tables.tails.keys().collect::<Vec<_>>() {
-            let Sector { owner, unsealed, ends, .. } = self.tables.sectors[id];
+            let Sector { owner, unsealed, ends, .. } = self.tables.sectors.at(id);
             if self.head.window < ends {
                 let unsealed: u32 = unsealed.into_iter().map(u32::from).sum();
                 self.release_escrow(owner, self.profile().prices.segment_window.times(unsealed));

@@ -100,6 +100,6 @@ impl Ledger {
     /// One whose first lane has yet to close has no replicas to settle.
     fn sectors_ending_by(&self, window: Window) -> Vec<SectorId> {
         let ended = self.tables.endings.keys().take_while(|(ends, _)| *ends <= window);
-        ended.map(|(_, id)| id).filter(|&id| self.tables.sectors[id].segments > 0).collect()
+        ended.map(|(_, id)| id).filter(|&id| self.tables.sectors.at(id).segments > 0).collect()
     }
 }

@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 use protocol::{NodeId, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::packed::{Owners, Pack};
+
 /// A line of a node's roster. Positions shift only when a window closes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Place {
@@ -47,6 +49,17 @@ pub(crate) enum Health {
 }
 
 impl Health {
+    /// In the order in which they are declared.
+    const ALL: [Self; 7] = [
+        Self::Passing,
+        Self::Failing,
+        Self::Recovering,
+        Self::GivenUp,
+        Self::Forfeited,
+        Self::Absent,
+        Self::Returned,
+    ];
+
     pub(crate) fn is_lost(self) -> bool {
         matches!(self, Self::GivenUp | Self::Forfeited)
     }
@@ -138,5 +151,27 @@ impl Holding {
 
     fn strikes_up_to(&self, window: Window) -> u16 {
         self.strikes.checked_shl(window.0 - self.last_fault.0).unwrap_or(0)
+    }
+}
+
+pub(super) const HOLDING_NUMBERS: usize = 3;
+
+impl Pack<HOLDING_NUMBERS> for Holding {
+    type Hashes = ();
+
+    fn pack(&self, _: &Owners) -> ([u64; HOLDING_NUMBERS], ()) {
+        let Self { sector, last_fault, was_ever_faulty, strikes, health } = *self;
+        let record = u64::from(strikes) << 5 | u64::from(was_ever_faulty) << 4 | health as u64;
+        ([sector.0, last_fault.0.into(), record], ())
+    }
+
+    fn unpack([sector, last_fault, record]: [u64; HOLDING_NUMBERS], (): &(), _: &Owners) -> Self {
+        Self {
+            sector: SectorId(sector),
+            last_fault: Window(last_fault as u32),
+            was_ever_faulty: record >> 4 & 1 == 1,
+            strikes: (record >> 5) as u16,
+            health: Health::ALL[record as usize & 0xf],
+        }
     }
 }

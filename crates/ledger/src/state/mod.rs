@@ -9,10 +9,13 @@ mod inspection;
 mod lane;
 mod lease;
 mod node;
+mod packed;
 mod pad;
+mod pages;
 mod paging;
 mod past;
 mod repair;
+mod restorer;
 mod round;
 mod sector;
 mod table;
@@ -27,8 +30,8 @@ use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    Committee, Credits, Effect, FOUNDING_RULES, Genesis, LaneBatch, NodeId, Profile, PublicKey,
-    Rejection, Release, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, Genesis, LaneBatch, NodeId, Profile, PublicKey, Rejection, Release,
+    ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,9 +48,11 @@ pub(crate) use lease::{Lease, UnheededByLease};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
+use packed::{PackedSet, PackedTable};
 pub(crate) use pad::{Pad, PadPool, PadUsage, PadWait, PoolOf};
 pub(crate) use past::PastRestores;
 pub(crate) use repair::Repair;
+pub use restorer::Restorer;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Outage, Purpose, WindowDates};
 pub(crate) use sector::{Avoided, Seat, Sector};
@@ -165,11 +170,17 @@ fn head_page(rules: u32) -> PageId {
 #[error("ledger page {}/{} is missing, damaged or of another version", .0.table, .0.number)]
 pub struct RestoreError(pub PageId);
 
+/// `KEY => VALUE` is a plain [`Table`], and any other type is itself.
+macro_rules! table_type {
+    ($key:ty => $value:ty) => { Table<$key, $value> };
+    ($table:ty) => { $table };
+}
+
 macro_rules! tables {
-    ($($(#[$doc:meta])* $id:literal $name:ident: $key:ty => $value:ty,)*) => {
+    ($($(#[$doc:meta])* $id:literal $name:ident: $key:ty $(=> $value:ty)?,)*) => {
         #[derive(Clone, Default)]
         pub(crate) struct Tables {
-            $($(#[$doc])* pub(crate) $name: Table<$key, $value>,)*
+            $($(#[$doc])* pub(crate) $name: table_type!($key $(=> $value)?),)*
         }
 
         impl Tables {
@@ -193,6 +204,11 @@ macro_rules! tables {
                 }
             }
 
+            fn absorb(&mut self, part: Self) -> Result<(), RestoreError> {
+                $(self.$name.absorb(part.$name).map_err(|number| RestoreError(PageId { table: $id, number }))?;)*
+                Ok(())
+            }
+
             pub(crate) fn restore_page(&mut self, id: PageId, bytes: &[u8]) -> Result<(), codec::Malformed> {
                 match id.table {
                     $($id => self.$name.restore_page(id.number, bytes),)*
@@ -211,10 +227,10 @@ tables! {
     /// What each node last said that it runs. One that joined under these rules may not have said.
     28 releases: NodeId => Release,
     /// Each node's replicas, in the order in which challenges count them.
-    5 holdings: Place => Holding,
+    5 holdings: PackedTable<Place, Holding, { holding::HOLDING_NUMBERS }>,
     /// Holdings that were replaced, and stay to be challenged and paid until the window closes.
     6 departed: Place => (),
-    7 sectors: SectorId => Sector,
+    7 sectors: PackedTable<SectorId, Sector, { sector::SECTOR_NUMBERS }>,
     /// The data root of each segment of a sector that no longer has a tail. No segment can be checked
     /// without all of them, and the last holder may never have had some. No rule reads this.
     26 data_roots: SectorId => Arc<[DataRoot]>,
@@ -223,7 +239,7 @@ tables! {
     /// The last window in which each open sector takes appends. Those not yet placed are here too.
     9 open: SectorId => Window,
     /// Sectors by their last window.
-    10 endings: (Window, SectorId) => (),
+    10 endings: PackedSet<(Window, SectorId)>,
     /// By the replica that each is making.
     11 repairs: ReplicaId => Repair,
     12 rounds: RoundId => Round,
@@ -351,22 +367,14 @@ impl Ledger {
         Self { genesis: Arc::new(genesis), head, tables, prechecked: None, ballot }
     }
 
-    /// Puts a ledger together from all of its pages, in any order. They must be known to be one
-    /// ledger's pages: this checks their form, and not that they agree with each other.
+    /// What a [`Restorer`] makes of these pages, on one thread.
     pub fn restore<B: AsRef<[u8]>>(
         genesis: Genesis,
         pages: impl IntoIterator<Item = (PageId, B)>,
     ) -> Result<Self, RestoreError> {
-        let (mut head, mut tables) = (None, Tables::default());
-        for (id, bytes) in pages {
-            match (FOUNDING_RULES..=RULES_VERSION).any(|rules| id == head_page(rules)) {
-                true => codec::decode(bytes.as_ref()).map(|decoded| head = Some(decoded)),
-                false => tables.restore_page(id, bytes.as_ref()),
-            }
-            .map_err(|_| RestoreError(id))?;
-        }
-        let head = head.ok_or(RestoreError(head_page(RULES_VERSION)))?;
-        Ok(Self::resuming(genesis, head, tables))
+        let restorer = Restorer::default();
+        restorer.add(pages)?;
+        restorer.finish(genesis)
     }
 
     /// Extends the state digest by one block, given a clone from before that block.

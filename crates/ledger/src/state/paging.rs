@@ -5,7 +5,8 @@ use protocol::{
     NodeId, PublicKey, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 
-use super::{BatchKey, CopysetId, FreshKey, Place, PoolOf, SlotCount, Turn, table::Key};
+use super::packed::PackedKey;
+use super::{BatchKey, CopysetId, FreshKey, Place, PoolOf, SlotCount, Turn, pages::Key};
 
 impl Key for PublicKey {
     fn page(&self) -> u64 {
@@ -29,6 +30,16 @@ impl Key for Place {
     }
 }
 
+impl PackedKey for Place {
+    fn number(self) -> u64 {
+        self.position.into()
+    }
+
+    fn on_page(page: u64, number: u64) -> Self {
+        Self { node: NodeId((page >> 32) as u32), position: number as u32 }
+    }
+}
+
 impl Key for (NodeId, ReplicaId) {
     fn page(&self) -> u64 {
         u64::from(self.0.0) << 32 | (self.1.sector.0 >> 18).min(u32::MAX.into())
@@ -42,6 +53,16 @@ impl Key for SectorId {
 
     fn likely_row(&self) -> usize {
         self.0 as usize % (1 << 7)
+    }
+}
+
+impl PackedKey for SectorId {
+    fn number(self) -> u64 {
+        self.0
+    }
+
+    fn on_page(_: u64, number: u64) -> Self {
+        Self(number)
     }
 }
 
@@ -84,6 +105,16 @@ impl Key for Window {
 impl Key for (Window, SectorId) {
     fn page(&self) -> u64 {
         u64::from(self.0.0) << 32 | (self.1.0 >> 12).min(u32::MAX.into())
+    }
+}
+
+impl PackedKey for (Window, SectorId) {
+    fn number(self) -> u64 {
+        self.1.0
+    }
+
+    fn on_page(page: u64, number: u64) -> Self {
+        (Window((page >> 32) as u32), SectorId(number))
     }
 }
 

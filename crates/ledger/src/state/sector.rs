@@ -1,12 +1,14 @@
 //! Sectors. The data roots of their segments have a table of their own, and only nodes keep the
 //! sealed roots.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use proof::{Commitment, SectorRoot};
 use protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::packed::{Owners, Pack};
 use super::{CopysetId, Place};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +67,8 @@ impl Sector {
         }
     }
 
-    pub(crate) fn seat_at(&self, place: Place) -> Option<&Seat> {
-        self.seats.iter().find(|seat| seat.place == place)
+    pub(crate) fn seat_at(&self, place: Place) -> Option<Seat> {
+        self.seats.into_iter().find(|seat| seat.place == place)
     }
 
     /// The length of the sealed prefix in the seat with this index.
@@ -85,8 +87,68 @@ impl Sector {
         if window <= self.ends { self.sealed_at(place) } else { 0 }
     }
 
-    pub(crate) fn seat_numbered(&self, number: u32) -> Option<&Seat> {
-        self.seats.iter().find(|seat| seat.number == number)
+    pub(crate) fn seat_numbered(&self, number: u32) -> Option<Seat> {
+        self.seats.into_iter().find(|seat| seat.number == number)
+    }
+}
+
+/// The owner, the sector's seven other numbers, and three for each seat.
+pub(super) const SECTOR_NUMBERS: usize = 8 + 3 * REPLICAS;
+
+impl Pack<SECTOR_NUMBERS> for Sector {
+    type Hashes = (SectorRoot, [Commitment; REPLICAS]);
+
+    fn pack(&self, owners: &Owners) -> ([u64; SECTOR_NUMBERS], Self::Hashes) {
+        let Self {
+            owner,
+            seal,
+            segments,
+            unsealed,
+            data_root,
+            ends,
+            changed,
+            next_number,
+            copyset,
+            seats,
+        } = *self;
+        let unsealed = u32::from_le_bytes([unsealed[0], unsealed[1], unsealed[2], 0]);
+        let copyset = copyset.map_or(0, |id| id.0.get());
+        let mut numbers = [owners.number_of(owner); SECTOR_NUMBERS];
+        let (own, seated) = numbers[1..].split_at_mut(7);
+        own.copy_from_slice(
+            &[seal, segments, unsealed, ends.0, changed.0, next_number, copyset].map(u64::from),
+        );
+        for (numbers, Seat { place, number, .. }) in seated.as_chunks_mut().0.iter_mut().zip(seats)
+        {
+            *numbers = [place.node.0, place.position, number].map(u64::from);
+        }
+        (numbers, (data_root, seats.map(|seat| seat.commitment)))
+    }
+
+    fn unpack(numbers: [u64; SECTOR_NUMBERS], hashes: &Self::Hashes, owners: &Owners) -> Self {
+        let [_, seal, segments, unsealed, ends, changed, next_number, copyset, seated @ ..] =
+            numbers.map(|number| number as u32);
+        let seat = |index: usize| {
+            let [node, position, number] = seated.as_chunks().0[index];
+            Seat {
+                place: Place { node: NodeId(node), position },
+                number,
+                commitment: hashes.1[index],
+            }
+        };
+        let [unsealed @ .., _] = unsealed.to_le_bytes();
+        Self {
+            owner: owners.key(numbers[0]),
+            seal,
+            segments,
+            unsealed,
+            data_root: hashes.0,
+            ends: Window(ends),
+            changed: Window(changed),
+            next_number,
+            copyset: NonZeroU32::new(copyset).map(CopysetId),
+            seats: std::array::from_fn(seat),
+        }
     }
 }
 

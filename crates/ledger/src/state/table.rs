@@ -1,57 +1,39 @@
-//! A sorted map in copy-on-write pages.
-//!
-//! Cloning a table copies nothing, and a write copies only its page. So a verifier can publish
-//! every state to its readers without a lock, and find what a checkpoint must write by comparing
-//! pointers. Which page a key is on depends only on the key, so equal tables have equal pages.
+//! A sorted map in copy-on-write [pages](super::pages).
 
-use std::cmp::Ordering;
 use std::ops::Index;
 use std::sync::Arc;
 
 use codec::Malformed;
-use imbl::OrdMap;
-use imbl::ordmap::DiffItem;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// A key that knows its page. A greater key is never on a lesser page.
-pub(crate) trait Key: Ord + Copy + Serialize + DeserializeOwned {
-    fn page(&self) -> u64;
-
-    /// Its row if no earlier key of its page is missing. Any guess is safe.
-    fn likely_row(&self) -> usize {
-        0
-    }
-}
-
-/// Rows in key order. Never empty.
-type Page<K, V> = Arc<Vec<(K, V)>>;
+use super::pages::{Key, Pages, decode_rows, make_room, visit_differing_rows};
 
 #[derive(Clone)]
 pub(crate) struct Table<K, V> {
-    pages: OrdMap<u64, Page<K, V>>,
-    len: u64,
+    /// Each has its rows in key order.
+    pages: Pages<Vec<(K, V)>>,
 }
 
 impl<K, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { pages: OrdMap::new(), len: 0 }
+        Self { pages: Pages::default() }
     }
 }
 
 impl<K: Key, V: Clone> Table<K, V> {
     pub(crate) fn len(&self) -> u64 {
-        self.len
+        self.pages.rows
     }
 
     pub(crate) fn get(&self, key: K) -> Option<&V> {
-        let page = self.pages.get(&key.page())?;
+        let page = self.pages.by_number.get(&key.page())?;
         Some(&page[search(page, key).ok()?].1)
     }
 
     /// What [`Self::get`] gives for each key. It takes one step at a time for all of them, so that
     /// their waits for memory overlap.
     pub(crate) fn get_each(&self, keys: &[K]) -> Vec<Option<&V>> {
-        let pages: Vec<_> = keys.iter().map(|key| self.pages.get(&key.page())).collect();
+        let pages: Vec<_> = keys.iter().map(|key| self.pages.by_number.get(&key.page())).collect();
         let pages: Vec<_> = pages.into_iter().map(|page| page.map(|page| &page[..])).collect();
         let rows = pages.into_iter().zip(keys);
         rows.map(|(page, &key)| Some(&page?[search(page?, key).ok()?].1)).collect()
@@ -62,34 +44,31 @@ impl<K: Key, V: Clone> Table<K, V> {
     }
 
     pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
-        let page = self.pages.get_mut(&key.page())?;
+        let page = self.pages.by_number.get_mut(&key.page())?;
         let row = search(page, key).ok()?;
         Some(&mut Arc::make_mut(page)[row].1)
     }
 
     pub(crate) fn insert(&mut self, key: K, value: V) {
-        let page = Arc::make_mut(self.pages.entry(key.page()).or_default());
+        let page = Arc::make_mut(self.pages.by_number.entry(key.page()).or_default());
         match search(page, key) {
             Ok(row) => page[row].1 = value,
             Err(row) => {
-                // Doubling would waste up to half of a ledger that is gigabytes long.
-                if page.len() == page.capacity() {
-                    page.reserve_exact(page.len() / 16 + 1);
-                }
+                make_room(page, 1);
                 page.insert(row, (key, value));
-                self.len += 1;
+                self.pages.rows += 1;
             }
         }
     }
 
     pub(crate) fn remove(&mut self, key: K) -> Option<V> {
-        let row = search(self.pages.get(&key.page())?, key).ok()?;
-        let page = Arc::make_mut(self.pages.get_mut(&key.page())?);
+        let row = search(self.pages.by_number.get(&key.page())?, key).ok()?;
+        let page = Arc::make_mut(self.pages.by_number.get_mut(&key.page())?);
         let (_, value) = page.remove(row);
         if page.is_empty() {
-            self.pages.remove(&key.page());
+            self.pages.by_number.remove(&key.page());
         }
-        self.len -= 1;
+        self.pages.rows -= 1;
         Some(value)
     }
 
@@ -110,7 +89,7 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     /// The rows up to and including `last`, in descending order.
     pub(crate) fn back_from(&self, last: K) -> impl Iterator<Item = (K, &V)> {
-        let pages = self.pages.range(..=last.page()).rev();
+        let pages = self.pages.by_number.range(..=last.page()).rev();
         let rows = pages.flat_map(move |(_, page)| {
             page[..page.partition_point(|row| row.0 <= last)].iter().rev()
         });
@@ -118,7 +97,7 @@ impl<K: Key, V: Clone> Table<K, V> {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
-        self.pages.values().flat_map(|page| page.iter()).map(|(key, value)| (*key, value))
+        self.pages.by_number.values().flat_map(|page| page.iter()).map(|(key, value)| (*key, value))
     }
 
     pub(crate) fn keys(&self) -> impl Iterator<Item = K> {
@@ -127,7 +106,7 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     /// The rows from `first` on.
     pub(crate) fn starting_at(&self, first: K) -> impl Iterator<Item = (K, &V)> {
-        let pages = self.pages.range(first.page()..);
+        let pages = self.pages.by_number.range(first.page()..);
         let rows =
             pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.0 < first)..]);
         rows.map(|(key, value)| (*key, value))
@@ -135,60 +114,32 @@ impl<K: Key, V: Clone> Table<K, V> {
 }
 
 impl<K: Key, V: Clone + Serialize + DeserializeOwned> Table<K, V> {
-    /// The pages that were written or dropped since `self` was a clone of `earlier`.
     pub(crate) fn changed_pages(&self, earlier: Option<&Self>) -> Vec<u64> {
-        let before = |number| earlier.and_then(|earlier| earlier.pages.get(number));
-        let written = self.pages.iter().filter(|(number, page)| {
-            !before(*number).is_some_and(|before| Arc::ptr_eq(before, page))
-        });
-        let dropped = earlier.into_iter().flat_map(|earlier| earlier.pages.iter());
-        let dropped = dropped.filter(|(number, _)| !self.pages.contains_key(*number));
-        written.chain(dropped).map(|(number, _)| *number).collect()
+        self.pages.changed(earlier.map(|earlier| &earlier.pages))
     }
 
     pub(crate) fn encode_page(&self, number: u64) -> Option<Vec<u8>> {
-        self.pages.get(&number).map(codec::encode)
+        self.pages.get(number).map(codec::encode)
     }
 
     pub(crate) fn restore_page(&mut self, number: u64, bytes: &[u8]) -> Result<(), Malformed> {
-        let mut page: Vec<(K, V)> = codec::decode(bytes)?;
-        let belongs = page.iter().all(|(key, _)| key.page() == number);
-        let sorted = page.is_sorted_by(|(a, _), (b, _)| a < b);
-        if page.is_empty() || !belongs || !sorted || self.pages.contains_key(&number) {
-            return Err(Malformed);
-        }
+        let mut page = decode_rows(number, bytes)?;
         page.shrink_to_fit();
-        self.len += page.len() as u64;
-        self.pages.insert(number, Arc::new(page));
-        Ok(())
+        let rows = page.len();
+        self.pages.add(number, page, rows)
+    }
+
+    pub(crate) fn absorb(&mut self, other: Self) -> Result<(), u64> {
+        self.pages.absorb(other.pages)
     }
 }
 
 impl<K: Key, V: Clone + Eq> Table<K, V> {
     /// Visits, in key order, each row that differs from `earlier`, with `None` for a removed row.
-    /// Pages that the two tables share are skipped, so the cost follows the size of the change.
     pub(crate) fn visit_changes(&self, earlier: &Self, mut visit: impl FnMut(K, Option<&V>)) {
-        for change in earlier.pages.diff(&self.pages) {
-            let (mut old, mut new): (&[_], &[_]) = match change {
-                DiffItem::Add(_, new) => (&[], new),
-                DiffItem::Remove(_, old) => (old, &[]),
-                DiffItem::Update { old, new } => (old.1, new.1),
-            };
-            loop {
-                let order = match (old.first(), new.first()) {
-                    (Some(old), Some(new)) => old.0.cmp(&new.0),
-                    (Some(_), None) => Ordering::Less,
-                    (None, Some(_)) => Ordering::Greater,
-                    (None, None) => break,
-                };
-                match order {
-                    Ordering::Less => visit(old[0].0, None),
-                    Ordering::Equal if old[0].1 == new[0].1 => {}
-                    _ => visit(new[0].0, Some(&new[0].1)),
-                }
-                old = &old[usize::from(order.is_le())..];
-                new = &new[usize::from(order.is_ge())..];
-            }
+        for (_, old, new) in self.pages.differences(&earlier.pages) {
+            let [old, new] = [old, new].map(|page| page.map_or(&[][..], Vec::as_slice));
+            visit_differing_rows(old, new, &mut visit);
         }
     }
 }
