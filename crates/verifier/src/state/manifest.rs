@@ -56,12 +56,12 @@ impl Default for Manifest {
 }
 
 impl Manifest {
-    /// Notes a page's new bytes, or that it is gone.
-    pub(super) fn record(&mut self, id: PageId, page: Option<&[u8]>) {
+    /// Notes a page's new digest, or that it is gone.
+    pub(super) fn record(&mut self, id: PageId, digest: Option<Digest>) {
         let bucket = Arc::make_mut(&mut self.0[usize::from(bucket_of(id))]);
         bucket.digest.take();
-        match page {
-            Some(bytes) => bucket.pages.insert(id, Digest::of(bytes)),
+        match digest {
+            Some(digest) => bucket.pages.insert(id, digest),
             None => bucket.pages.remove(&id),
         };
     }

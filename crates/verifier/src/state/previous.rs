@@ -1,6 +1,9 @@
 //! Reading a checkpoint that may be the previous release's.
 
+use std::panic::resume_unwind;
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
 
 use bytes::Bytes;
 use consensus::Attestation;
@@ -34,9 +37,15 @@ impl Stored {
                 Loaded::Partial(_) => Self::Nothing,
             });
         }
-        let (ledger, pages) =
-            store.scan(|pages| PreviousLedger::restore(genesis.clone(), pages))?;
-        Ok(match store.check(&pages)? {
+        // The previous release's ledger can only be put together on one thread.
+        let (fetched, bundles) = mpsc::sync_channel(0);
+        let restore = || PreviousLedger::restore(genesis.clone(), bundles.into_iter().flatten());
+        let (pages, ledger) = thread::scope(|scope| {
+            let restoring = scope.spawn(restore);
+            (store.scan(move |bundle| drop(fetched.send(bundle))), restoring.join())
+        });
+        let ledger = ledger.unwrap_or_else(|panic| resume_unwind(panic));
+        Ok(match store.check(&pages?)? {
             Some(anchor) => Self::Previous(ledger?.into(), anchor),
             None => Self::Nothing,
         })

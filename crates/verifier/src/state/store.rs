@@ -6,20 +6,23 @@
 //! SQLite checks no bytes: the digest does.
 
 use std::cell::Cell;
-use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::{fs, io, thread};
 
 use bytes::Bytes;
-use ledger::{Ledger, PageId, RestoreError};
+use daemon::lock;
+use ledger::{Ledger, PageId, RestoreError, Restorer};
 use protocol::Genesis;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row, Transaction, params};
 
 use super::{Checkpoint, Digest, Manifest, Summary};
+use crate::workers::threads;
 
 const FILE: &str = "checkpoint.sqlite";
-const PAGES_READ_AHEAD: usize = 1024;
+const BUNDLE_PAGES: usize = 64;
+const BUNDLES_READ_AHEAD: usize = 8;
+const MOST_LOADING_THREADS: usize = 8;
 const SCHEMA: &str = "
     PRAGMA page_size = 8192;
     PRAGMA locking_mode = EXCLUSIVE;
@@ -28,6 +31,8 @@ const SCHEMA: &str = "
     PRAGMA journal_size_limit = 268435456;
     CREATE TABLE IF NOT EXISTS pages (kind INTEGER, number INTEGER, bytes BLOB, UNIQUE (kind, number));
     CREATE TABLE IF NOT EXISTS seal (height INTEGER, anchor BLOB, digest BLOB);";
+
+type Bundle = Vec<(PageId, Vec<u8>)>;
 
 /// The file failed, or is damaged.
 #[derive(Debug, thiserror::Error)]
@@ -162,7 +167,13 @@ impl Store {
 
     /// Reads and checks every page.
     pub fn load(&self, genesis: &Genesis) -> Result<Loaded, StoreError> {
-        let (ledger, manifest) = self.scan(|pages| Ledger::restore(genesis.clone(), pages))?;
+        let (restorer, failure) = (Restorer::default(), OnceLock::new());
+        let manifest = self.scan(|pages| {
+            if let Err(error) = restorer.add(pages) {
+                failure.get_or_init(|| error);
+            }
+        })?;
+        let ledger = failure.into_inner().map_or_else(|| restorer.finish(genesis.clone()), Err);
         Ok(match self.check(&manifest)? {
             Some(anchor) => Loaded::Whole(Checkpoint { ledger: ledger?, anchor, manifest }.into()),
             None => Loaded::Partial(manifest),
@@ -171,7 +182,7 @@ impl Store {
 
     /// The digests of the pages as they are.
     pub fn manifest(&self) -> Result<Manifest, StoreError> {
-        let ((), manifest) = self.scan(|_| ())?;
+        let manifest = self.scan(drop)?;
         self.check(&manifest).map(|_| manifest)
     }
 
@@ -208,34 +219,37 @@ impl Store {
         Ok(self.database.transaction()?)
     }
 
-    /// Hashes every page, and lets `read` take as many as it likes. That runs on a thread of its own,
-    /// since decoding the pages takes as long as fetching them, and a restart waits for both.
-    pub(super) fn scan<T: Send>(
-        &self,
-        read: impl FnOnce(&mut dyn Iterator<Item = (PageId, Vec<u8>)>) -> T + Send,
-    ) -> Result<(T, Manifest), StoreError> {
+    /// Hashes every page, and hands all of them to `read` in bundles. This thread only fetches them,
+    /// since hashing and decoding take several times as long, and a restart waits for all three.
+    pub(super) fn scan(&self, read: impl Fn(Bundle) + Sync) -> Result<Manifest, StoreError> {
         let mut query = self.database.prepare("SELECT kind, number, bytes FROM pages")?;
-        let rows = query.query_map([], |row| {
+        let mut rows = query.query_map([], |row| {
             let id = PageId { table: row.get(0)?, number: row.get::<_, i64>(1)? as u64 };
             Ok((id, row.get::<_, Vec<u8>>(2)?))
         })?;
-        let (fetched, pages) = mpsc::sync_channel(PAGES_READ_AHEAD);
-        thread::scope(|scope| {
-            let reader = scope.spawn(move || {
-                let mut manifest = Manifest::default();
-                let mut pages = pages
-                    .into_iter()
-                    .inspect(|(id, bytes): &(_, Vec<u8>)| manifest.record(*id, Some(bytes)));
-                let result = read(&mut pages);
-                pages.for_each(drop);
-                (result, manifest)
-            });
-            for row in rows {
-                let _fails_only_after_a_panic = fetched.send(row?);
+        let (fetched, bundles) = mpsc::sync_channel::<Bundle>(BUNDLES_READ_AHEAD);
+        let (bundles, manifest) = (Arc::new(Mutex::new(bundles)), Mutex::new(Manifest::default()));
+        let work = |bundles: Arc<Mutex<mpsc::Receiver<Bundle>>>| {
+            for bundle in std::iter::from_fn(|| lock(&bundles).recv().ok()) {
+                let digests = Vec::from_iter(bundle.iter().map(|(id, it)| (*id, Digest::of(it))));
+                read(bundle);
+                let mut manifest = lock(&manifest);
+                digests.into_iter().for_each(|(id, digest)| manifest.record(id, Some(digest)));
             }
-            drop(fetched);
-            Ok(reader.join().unwrap_or_else(|panic| resume_unwind(panic)))
-        })
+        };
+        thread::scope(|scope| {
+            let fetched = fetched;
+            for bundles in std::iter::repeat_n(bundles, threads(MOST_LOADING_THREADS)) {
+                scope.spawn(|| work(bundles));
+            }
+            loop {
+                let bundle = rows.by_ref().take(BUNDLE_PAGES).collect::<Result<Bundle, _>>()?;
+                if bundle.is_empty() || fetched.send(bundle).is_err() {
+                    return Ok::<_, StoreError>(());
+                }
+            }
+        })?;
+        Ok(std::mem::take(&mut lock(&manifest)))
     }
 
     /// Replaces the checkpoint. `earlier` is the one that the store holds, if it holds one.
@@ -316,7 +330,7 @@ fn write_pages(
             Some(bytes) => put.execute(params![id.table, id.number as i64, bytes])?,
             None => delete.execute(params![id.table, id.number as i64])?,
         };
-        manifest.record(id, page);
+        manifest.record(id, page.map(Digest::of));
     }
     Ok(())
 }
