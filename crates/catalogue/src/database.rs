@@ -1,16 +1,15 @@
-//! Either database behind two calls: `read` on a pool of connections that never wait for a writer,
-//! and `write` on one thread. Tenants take turns at both.
+//! Either database behind two calls: `read` on a [pool](super::readers) of connections that never wait
+//! for a writer, and `write` on one thread. Tenants take turns at both.
 //!
 //! A call whose connection breaks is made again on a new one, but only once that is
 //! [known](super::continuity) to lead to the same database, and not to a backup in its place.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use daemon::lock;
 use fair::TenantTurns;
 use futures::FutureExt;
 use prometheus_client::metrics::family::Family;
@@ -23,19 +22,19 @@ use super::continuity::{Landmark, RECONNECT_PAUSE};
 use super::group::{self, Groupable};
 use super::link::Link;
 use super::postgres::Postgres;
+use super::readers::{self, READERS, Readers};
 use super::sql::{Connection, Db};
 use super::sqlite::Sqlite;
 use super::writer::{self, Job, Shared, WRITES_PER_COMMIT, Writer};
 use super::{CatalogueError, Result, RunId};
 
-const READERS: usize = 8;
 /// How long a call waits for a database that is out of reach. Stock clients wait longer.
 pub(crate) const OUTAGE_PATIENCE: Duration = Duration::from_secs(20);
 
 type Labels = [(&'static str, &'static str); 1];
 
 /// A connection for reading, and the generation of the writer that vouched for it.
-struct Reader(Box<dyn Connection>, u64);
+type Vouched = (Box<dyn Connection>, u64);
 
 /// Where a catalogue is kept.
 #[derive(Clone)]
@@ -49,8 +48,7 @@ pub enum Site {
 pub(crate) struct Database {
     site: Site,
     shared: Arc<Shared>,
-    idle_readers: Arc<Mutex<Vec<Reader>>>,
-    turns_to_read: TenantTurns,
+    readers: Arc<Readers>,
     writes: mpsc::Sender<Job>,
     turns_to_write: TenantTurns,
     broken: CancellationToken,
@@ -87,10 +85,7 @@ impl Database {
         let (to, with) = (site.clone(), shared.clone());
         let connect = move || -> Result<_> {
             let writer = Writer::open(&to, queue, with)?;
-            Ok((
-                writer,
-                (0..READERS).map(|_| Ok(Reader(to.lasting_reader()?, 0))).collect::<Result<_>>()?,
-            ))
+            Ok((writer, (0..READERS).map(|_| to.lasting_reader()).collect::<Result<_>>()?))
         };
         let (writer, readers) = daemon::blocking(connect).await?;
         let broken = CancellationToken::new();
@@ -105,9 +100,8 @@ impl Database {
         }
         Ok(Self {
             site,
+            readers: Readers::new(readers, shared.clone()),
             shared,
-            idle_readers: Arc::new(Mutex::new(readers)),
-            turns_to_read: TenantTurns::new(READERS),
             writes,
             turns_to_write: TenantTurns::new(WRITES_PER_COMMIT),
             broken,
@@ -136,23 +130,24 @@ impl Database {
         &self,
         mut query: impl Fn(Db) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (began, mut turn) = (Instant::now(), self.turns_to_read.turn().await);
+        let began = Instant::now();
         let deadline = began + OUTAGE_PATIENCE;
         loop {
-            let reader = match self.idle_reader() {
-                Some(reader) => reader,
-                None => Box::pin(self.new_reader(deadline)).await?,
+            let (job, mut replied) = readers::job(move |db: Db| {
+                let answer = query(db);
+                (db.check_is_same_copy().and(answer), db.is_broken(), query)
+            });
+            let is_queued = self.readers.submit(job)?;
+            let (answer, is_lost);
+            (answer, is_lost, query) = loop {
+                tokio::select! {
+                    biased;
+                    reply = &mut replied => break reply.map_err(CatalogueError::new)?,
+                    vacancy = self.readers.vacancy(), if is_queued => {
+                        self.readers.fill(vacancy, Box::pin(self.new_reader(deadline)).await?);
+                    }
+                }
             };
-            let (idle, answer, is_lost);
-            idle = self.idle_readers.clone();
-            let read = move || {
-                let answer = query(&*reader.0);
-                let answer = reader.0.check_is_same_copy().and(answer);
-                let is_lost = reader.0.is_broken();
-                lock(&idle).extend((!is_lost).then_some(reader));
-                (answer, is_lost, query, turn)
-            };
-            (answer, is_lost, query, turn) = daemon::blocking(read).await;
             if !is_lost || Instant::now() > deadline {
                 self.observe("read", began);
                 return answer;
@@ -160,14 +155,7 @@ impl Database {
         }
     }
 
-    fn idle_reader(&self) -> Option<Reader> {
-        let mut idle = lock(&self.idle_readers);
-        let generation = self.shared.generation.load(Ordering::SeqCst);
-        idle.retain(|reader| reader.1 == generation);
-        idle.pop()
-    }
-
-    async fn new_reader(&self, deadline: Instant) -> Result<Reader> {
+    async fn new_reader(&self, deadline: Instant) -> Result<Vouched> {
         let mut last = CatalogueError::Unreachable("it does not answer".into());
         let insist = async {
             loop {
@@ -181,7 +169,7 @@ impl Database {
         tokio::time::timeout_at(deadline.into(), insist).await.unwrap_or(Err(last))
     }
 
-    async fn connect_reader(&self) -> Result<Reader> {
+    async fn connect_reader(&self) -> Result<Vouched> {
         let (site, shared) = (self.site.clone(), self.shared.clone());
         let reader = daemon::blocking(move || site.lasting_reader()).await?;
         let vouch = move |db: Db| {
@@ -189,7 +177,7 @@ impl Database {
             Ok((Landmark::of(db, shared.run.get().copied())?, generation))
         };
         let (landmark, generation) = self.write_soon(vouch).await?;
-        daemon::blocking(move || landmark.check(&*reader).map(|()| Reader(reader, generation)))
+        daemon::blocking(move || landmark.check(&*reader).map(|()| (reader, generation)))
             .await
     }
 

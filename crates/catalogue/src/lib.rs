@@ -36,6 +36,7 @@ mod marks;
 mod pages;
 mod postgres;
 mod premises;
+mod readers;
 mod record;
 mod renewals;
 mod rescues;

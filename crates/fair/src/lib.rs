@@ -20,6 +20,7 @@ mod turns;
 mod weight;
 
 pub use order::FairOrder;
+pub use queue::FairQueue;
 pub use quota::{Permit, Quota, is_fair};
 pub use rate::Rate;
 pub use shares::Shares;

@@ -6,7 +6,7 @@ use std::hash::Hash;
 /// Serves its callers in turn. None may hold more places than are left free, so one alone gets
 /// half of them, and there is room for a newcomer however hard a few others push.
 #[derive(Debug)]
-pub(crate) struct FairQueue<K, T> {
+pub struct FairQueue<K, T> {
     places: usize,
     len: usize,
     lines: HashMap<K, VecDeque<T>>,
@@ -15,17 +15,18 @@ pub(crate) struct FairQueue<K, T> {
 
 impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// A queue with so many places in all.
-    pub(crate) fn new(places: usize) -> Self {
+    pub fn new(places: usize) -> Self {
         Self { places, len: 0, lines: HashMap::new(), turns: VecDeque::new() }
     }
 
-    pub(crate) fn has_room_for(&self, caller: &K) -> bool {
+    /// Whether the caller has a place left.
+    pub fn has_room_for(&self, caller: &K) -> bool {
         self.len + self.lines.get(caller).map_or(0, VecDeque::len) < self.places
     }
 
     /// Adds an item if the caller has a place left, and says whether it did.
     #[must_use]
-    pub(crate) fn push(&mut self, caller: K, item: T) -> bool {
+    pub fn push(&mut self, caller: K, item: T) -> bool {
         if !self.has_room_for(&caller) {
             return false;
         }
@@ -38,7 +39,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// The oldest item of the caller whose turn it is.
-    pub(crate) fn pop(&mut self) -> Option<T> {
+    pub fn pop(&mut self) -> Option<T> {
         let caller = self.turns.pop_front()?;
         let mut line = self.lines.remove(&caller)?;
         let item = line.pop_front()?;
@@ -51,7 +52,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Drops the items that nobody waits for any more.
-    pub(crate) fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
+    pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
         self.lines.values_mut().for_each(|line| line.retain(&wanted));
         self.lines.retain(|_, line| !line.is_empty());
         self.turns.retain(|caller| self.lines.contains_key(caller));
