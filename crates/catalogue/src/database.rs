@@ -177,8 +177,7 @@ impl Database {
             Ok((Landmark::of(db, shared.run.get().copied())?, generation))
         };
         let (landmark, generation) = self.write_soon(vouch).await?;
-        daemon::blocking(move || landmark.check(&*reader).map(|()| (reader, generation)))
-            .await
+        daemon::blocking(move || landmark.check(&*reader).map(|()| (reader, generation))).await
     }
 
     /// Makes all of `change` or none of it, as if no gateway did anything else meanwhile, and

@@ -24,6 +24,7 @@ mod recovery;
 mod retention;
 mod s3_error;
 mod serve;
+mod stages;
 mod statements;
 mod upload_notes;
 mod writes;
@@ -51,6 +52,7 @@ pub use self::reads::{PublicName, Reads};
 use self::recovery::Recovery;
 pub use self::retention::Retention;
 pub use self::serve::insist;
+pub use self::stages::{Stage, StageTimes, Stopwatch};
 use self::statements::StatementFile;
 pub use self::writes::{
     Content, Contention, Download, PendingWrite, Staged, Staging, Throttle, Write, Writes,

@@ -15,7 +15,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{HeaderMap, Uri};
 use metadata::checksum::{Algorithm, Checksum};
 use metadata::encryption::Encryptor;
-use objects::{Failure, Staging};
+use objects::{Failure, Stage, Staging};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
@@ -257,8 +257,9 @@ impl Api {
         &self,
         stage: impl Fn() -> F,
     ) -> Result<Staging, Failure> {
+        Stage::Lookup.end();
         loop {
-            match stage().await {
+            match stage().await.inspect(|_| Stage::Admission.end()) {
                 Err(Failure::Crowded { wanted_bytes })
                     if self.arriving.evict_slowest(wanted_bytes).await => {}
                 outcome => return outcome,
@@ -279,6 +280,7 @@ impl Api {
         let _enrolment =
             staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
         let (body, _ration) = self.open_body(request, body, expected).await?;
+        Stage::Admission.end();
         let Expected { size_bytes, digests } = expected;
         let received = take_in(body, *size_bytes, digests.algorithm, staging, encryptor).await?;
         digests.check(request, received.md5, received.checksum.as_ref())?;

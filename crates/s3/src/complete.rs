@@ -6,7 +6,7 @@ use hyper::http::uri;
 use metadata::checksum::{Algorithm, Checksum, Scheme};
 use metadata::names::{Name, Serial};
 use metadata::{File, FilePart, Kind};
-use objects::{Content, Contention, Failure, Part, Plan, Write};
+use objects::{Content, Contention, Failure, Part, Plan, Stage, Write};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
@@ -99,6 +99,7 @@ impl Api {
         key.inspect(|key| key.mask_all(&mut saved));
         let (kind, content) = (Kind::File(saved), Content::Staged(bodies.collect()));
         let basis = self.store.reads.basis_of(upload).await?;
+        Stage::Lookup.end();
         let write = Write { content, condition, basis, ..Write::bare(name.clone(), kind) };
         let flight = self.store.writes.write(write, &caller.authority).await;
         if let Err(Failure::Contended) = flight {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use metadata::checksum::{Algorithm, Checksum, Hasher};
 use metadata::encryption::{EncryptedPart, Encryptor};
-use objects::{Failure, Staged, Staging};
+use objects::{Failure, Stage, Staged, Staging};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::{S3Result, s3_error};
 use tokio::sync::Semaphore;
@@ -86,6 +86,7 @@ pub(crate) async fn take_in(
     }
     let Intake { md5, rest: Rest { staging, hasher, encryptor } } = intake;
     let (md5, (encryption, etag)) = (md5.finalize(), encryptor.map(|it| it.finish()).unzip());
+    Stage::Body.end();
     Ok(Received {
         body: staging.finish(),
         md5,

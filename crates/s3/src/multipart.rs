@@ -7,7 +7,7 @@ use metadata::checksum::{Algorithm, Scheme};
 use metadata::encryption::{CustomerKey, Encryptor};
 use metadata::names::{Name, Serial};
 use metadata::now_ms;
-use objects::{Failure, Part, Plan, Throttle};
+use objects::{Failure, Part, Plan, Stage, Throttle};
 use s3s::dto::{
     self, CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput,
     UploadPartInput, UploadPartOutput,
@@ -88,6 +88,7 @@ impl Api {
         let received = self.receive(&request, body, &expected, staging, encryptor).await?;
         let (part, throttle) = self.keep_part(&name, place, received, key, authority).await?;
         OptionFuture::from(throttle.map(|it| early::hold_part(&request, it))).await;
+        Stage::Throttle.end();
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -169,7 +170,9 @@ impl Api {
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms(), encryption };
         let mut kept = part.clone();
         key.inspect(|key| mask(key, &mut kept));
-        Ok((part, self.store.writes.add_part(name, place, kept, body, authority).await?))
+        let throttle = self.store.writes.add_part(name, place, kept, body, authority).await?;
+        Stage::Keep.end();
+        Ok((part, throttle))
     }
 }
 

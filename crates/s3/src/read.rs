@@ -13,7 +13,7 @@ use metadata::checksum::Checksum;
 use metadata::encryption::{Cipher, CustomerKey};
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind};
-use objects::{Failure, Version};
+use objects::{Failure, Stage, Version};
 use protocol::{Claim, UnixTime, Window};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -241,11 +241,13 @@ impl Api {
         cache: Option<Arc<ReadCache>>,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
         self.store.reads.prepare_to_read(claim).await?;
+        Stage::Lookup.end();
         let (ration, read_ahead_bytes) = if caller.is_anonymous() {
             (None, Some(self.anonymous.read_ahead_bytes.clone()))
         } else {
             (Some(self.rations.take(caller, range.end - range.start).await), None)
         };
+        Stage::Admission.end();
         self.store.accounts.check_authority(&caller.authority)?;
         let mut cipher = key.as_ref().map(|key| Cipher::new(key, &file.encryption, range.start));
         let options = ReadOptions { read_ahead_bytes, cache };
@@ -264,6 +266,7 @@ impl Api {
         });
         let mut bytes = bytes.fuse().boxed();
         let first = bytes.try_next().await?;
+        Stage::Fetch.end();
         Ok(stream::iter(first.map(Ok)).chain(bytes).boxed())
     }
 }

@@ -16,7 +16,7 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use net::Seats;
-use objects::{Failure, LeaseQuestion, Store};
+use objects::{Failure, LeaseQuestion, Stage, Stopwatch, Store};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -233,10 +233,14 @@ impl Server {
         let (server, to_log, heedless) = (self.clone(), visit.clone(), Heedless::of(&request));
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
-            let outcome = ready(bounded).and_then(|()| server.route(request)).await;
+            let stopwatch = Stopwatch::start();
+            let outcome = stopwatch.time(ready(bounded).and_then(|()| server.route(request))).await;
             let response =
                 outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
             to_log.log_answer(&server.access_log, response.status(), response.headers()).await;
+            if let (Some((api, _)), Some((_, record))) = (server.open.get(), to_log.record.get()) {
+                api.store.writes.stage_times.observe(&record.operation, &stopwatch);
+            }
             asked.explain(response)
         };
         let mut response =
@@ -335,13 +339,16 @@ impl Server {
                 return Err(refusal);
             }
         };
-        let (may_write, work) =
-            (!request.method().is_safe(), Box::pin(self.carry_out(open, request)));
+        Stage::Lease.end();
+        let may_write = !request.method().is_safe();
+        let work = Box::pin(self.carry_out(open, request)).inspect(|_| Stage::Other.end());
         let Some(question) = question else { return work.await };
-        match may_write {
-            true => question.beside_write(work, may_have_written).await?,
-            false => question.beside_read(work).await?,
-        }
+        let outcome = match may_write {
+            true => question.beside_write(work, may_have_written).await,
+            false => question.beside_read(work).await,
+        };
+        Stage::Lease.end();
+        outcome?
     }
 
     async fn carry_out(

@@ -46,6 +46,7 @@ use crate::context::{Handles, Options};
 use crate::failure::Failure;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
+use crate::stages::{Stage, StageTimes, Stopwatch};
 use crate::upload_notes::UploadNotes;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -201,6 +202,7 @@ pub struct Writes {
     spool: Spool,
     upload_notes: UploadNotes,
     is_read_only: bool,
+    pub stage_times: StageTimes,
 }
 
 impl Writes {
@@ -230,6 +232,7 @@ impl Writes {
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             upload_notes: UploadNotes::under(&options.shared_dir),
             is_read_only: options.read_only,
+            stage_times: StageTimes::new(registry),
         })
     }
 
@@ -255,17 +258,27 @@ impl Writes {
     async fn start(self: &Arc<Self>, write: Priced) -> Result<Start, Failure> {
         let ((begun, start), writes) = (oneshot::channel(), self.clone());
         let (completion, outcome) = watch::channel(None);
-        tokio::spawn(fair::Tenant::current().scope(async move {
-            match writes.take_turn(&write, &completion).await {
+        // Parts are saved many at once, and mostly after their requests have been answered.
+        let of_part = write.intent.part.map(|_| Stopwatch::start());
+        let stopwatch = of_part.clone().unwrap_or_else(Stopwatch::current);
+        let task = async move {
+            Stage::Price.end();
+            let taken = writes.take_turn(&write, &completion).await;
+            Stage::Begin.end();
+            match taken {
                 Ok((_, Turn::Stale)) => _ = begun.send(Ok(Start::Stale(write.unpriced().into()))),
                 Ok((version, turn)) => {
                     let pending = PendingWrite { version, outcome: completion.subscribe() };
                     _ = begun.send(Ok(Start::Begun(pending)));
-                    writes.see_through(write, version, turn, completion).await;
+                    writes.clone().see_through(write, version, turn, completion).await;
+                    if let Some(stopwatch) = of_part.filter(|_| turn == Turn::Go) {
+                        writes.stage_times.observe("SavePart", &stopwatch);
+                    }
                 }
                 Err(failure) => _ = begun.send(Err(failure)),
             }
-        }));
+        };
+        tokio::spawn(fair::Tenant::current().scope(stopwatch.time(task)));
         // The task ends early only if the gateway does, and then nothing may be said of the write.
         let Ok(start) = start.await else { return std::future::pending().await };
         // Until now, this has shown the task that its client is still there.
@@ -483,6 +496,7 @@ impl Writes {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
             };
+            Stage::Pack.end();
             // This is after the write has its serial, and the last point at which it can be refused.
             self.accounts.check_authority(&authority)?;
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
@@ -521,11 +535,13 @@ impl Writes {
     ) -> Result<Arc<Receipt>, Failure> {
         let _unrecorded = self.recovery.begin_save();
         let receipt = Arc::new(self.archive.save(label, drafts).await?);
+        Stage::Archive.end();
         // The file exists by now, so it is too late to refuse it. The client waits for the disk.
         while let Err(error) = self.catalogue.record(receipt.clone()).await {
             tracing::error!(%error, "cannot record a receipt; trying again");
             sleep(RETRY_PAUSE).await;
         }
+        Stage::Record.end();
         Ok(receipt)
     }
 

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use hyper::Method;
 use hyper::header::ORIGIN;
 use metadata::names::Bucket;
-use objects::Failure;
+use objects::{Failure, Stage};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
@@ -69,6 +69,7 @@ impl Api {
         if !attempt.method.is_safe() {
             self.log_start(visit).await;
         }
+        Stage::Authorize.end();
         Ok(visit.caller.get_or_init(|| caller))
     }
 
