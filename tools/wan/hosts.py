@@ -35,10 +35,10 @@ class Host:
 
 
 def plan(options: Namespace) -> list[Host]:
-    """Deals each role round the regions. The lab comes first, and is beside the first gateway."""
+    """Deals each role round the regions. The first gateway comes first."""
     hosts: list[Host] = []
     in_region: Counter[int] = Counter()
-    counts = {"lab": 1, "gateway": options.gateways, "verifier": options.verifiers, "node": options.nodes}
+    counts = {"gateway": options.gateways, "verifier": options.verifiers, "node": options.nodes}
     for role, count in counts.items():
         # Gateways that share a catalogue stay in one site.
         regions = 1 if role == "gateway" and options.postgres else options.regions

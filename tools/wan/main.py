@@ -10,10 +10,10 @@ import os
 import shlex
 import signal
 import sys
-import time
 from pathlib import Path
 
 import faults
+import pads
 import workloads
 from network import running
 
@@ -25,16 +25,18 @@ def parse() -> argparse.Namespace:
     parser.add_argument("workloads", nargs="*", metavar="WORKLOAD")
     for flag, default, text in [
         ("seconds", 120, "how long each open-loop workload lasts"),
-        ("settle", 0, "how many seconds the open network is left idle before the first workload"),
+        ("settle", 600, "the most seconds that each workload waits for the nodes to make their stock of pads"),
+        ("fault-at", 2, "how many seconds into a workload the first fault comes; a day's surge is from 24 to 36"),
         ("nice", 0, "of each role's scheduling group; lower it if the machine has other work"),
         ("nodes", 16, "how many"),
         ("verifiers", 4, "how many"),
-        ("gateways", 1, "how many; the lab is beside the first, and spreads its requests over all"),
+        ("gateways", 1, "how many; the lab is on the first's host, and spreads its requests over all"),
         ("regions", 4, "how many"),
         ("delay-ms", 40.0, "each way between regions"),
         ("near-ms", 0.25, "each way within a region"),
         ("jitter-ms", 0.0, "a random extra of up to this much, each way between regions"),
         ("loss-percent", 0.0, "each way between regions; it turns segmentation offload off, which costs CPU time"),
+        ("load", "", "more options for the load generator, as in --load='--uploads=2500 --reads=0'"),
         ("binary", Path("target/release/lanternvault"), "the build to time"),
         ("fleet", Path("target/release/fleet"), "the load generator"),
     ]:
@@ -53,7 +55,7 @@ def parse() -> argparse.Namespace:
         ("set", "ROLE:KEY=VALUE", "add a top-level line to each configuration of a role"),
     ]:
         parser.add_argument(f"--{flag}", action="append", default=[], metavar=form, help=text)
-    text = "each has an equal part of an open-loop workload, and is mended halfway through it"
+    text = "each has an equal part of the rest of an open-loop workload, and is mended halfway through it"
     parser.add_argument("--fault", action="append", default=[], choices=faults.ALL, help=text)
     options = parser.parse_intermixed_args()
     if unknown := set(options.workloads) - set(workloads.ALL):
@@ -75,8 +77,10 @@ def main() -> None:
             print(f"source {network.layout}/env; export AWS_EC2_METADATA_DISABLED=true LAB='{lab}'", flush=True)
             while True:
                 signal.pause()
-        time.sleep(options.settle)
-        reports = {name: workloads.ALL[name](network, options) for name in options.workloads}
+        reports = {}
+        for name in options.workloads:
+            pads.until_made(network, options.settle)
+            reports[name] = workloads.ALL[name](network, options)
     print(json.dumps(reports))
     sys.exit(not all(report["ok"] for report in reports.values()))
 

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import tomllib
 from argparse import Namespace
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -29,6 +30,7 @@ class Network:
 
     @property
     def lab(self) -> Host:
+        """The lab runs on the first gateway's host, since the forwarder would otherwise limit its link."""
         return self.hosts[0]
 
     @property
@@ -39,6 +41,11 @@ class Network:
         words = shlex.split((self.layout / "env").read_text(), comments=True)
         exported = dict(word.split("=", 1) for word in words if "=" in word)
         return {**os.environ, **exported, "AWS_EC2_METADATA_DISABLED": "true"}
+
+    def metrics(self, host: Host) -> str:
+        address = tomllib.loads((self.layout / host.name / "config.toml").read_text())["metrics_listen"]
+        curl = host.command("curl", "-fsS", "--noproxy", "*", f"http://{address}/metrics")
+        return subprocess.check_output(curl, text=True)
 
     def start(self, host: Host) -> None:
         config = self.layout / host.name / "config.toml"
@@ -66,7 +73,7 @@ def running(options: Namespace) -> Iterator[Network]:
             subprocess.run(argv, stdout=sys.stderr, check=True)
 
         layout("write")
-        for host in hosts[1:]:
+        for host in hosts:
             configure(network, host, options)
             network.start(host)
         layout("open")

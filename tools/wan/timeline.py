@@ -3,10 +3,7 @@
 import json
 import math
 import os
-import re
-import subprocess
 import time
-import tomllib
 from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
@@ -18,6 +15,7 @@ from typing import Any
 
 import usage
 from network import Network
+from usage import metric
 
 # The stages of a receipt inside the archive, as the gateway logs them.
 STAGES = ["waiting", "moving", "mask", "checked", "certified"]
@@ -38,20 +36,13 @@ class Sample:
 
 
 def sample(network: Network) -> Sample:
-    gateway = next(host for host in network.hosts if host.role == "gateway")
-    address = tomllib.loads((network.layout / gateway.name / "config.toml").read_text())["metrics_listen"]
-    page = subprocess.check_output(gateway.command("curl", "-fsS", "--noproxy", "*", f"http://{address}/metrics"))
-    return Sample([int(it) for it in Path("/proc/stat").read_text().split()[1:9]], page.decode())
-
-
-def metric(page: str, name: str, label: str = "") -> float:
-    return sum(float(value) for labels, value in re.findall(rf"(?m)^\w*{name}(\S*) (\S+)$", page) if label in labels)
+    return Sample([int(it) for it in Path("/proc/stat").read_text().split()[1:9]], network.metrics(network.lab))
 
 
 def queued_ns(network: Network) -> dict[tuple[str, str], int]:
     """How long each thread of each role has been ready to run without a core."""
     queued: dict[tuple[str, str], int] = {}
-    for host in network.hosts[1:]:
+    for host in network.hosts:
         for thread in Path(f"/proc/{host.pid}/task").iterdir():
             with suppress(OSError):
                 queued[host.role, thread.name] = int((thread / "schedstat").read_text().split()[1])
@@ -81,7 +72,9 @@ def watch(network: Network, seconds: int) -> dict[str, Any]:
 
     def mean_s(name: str, label: str) -> float:
         ends = samples[0].gateway, samples[-1].gateway
-        (sum_0, sum_1), (count_0, count_1) = ([metric(it, f"{name}_{x}", label) for it in ends] for x in ("sum", "count"))
+        (sum_0, sum_1), (count_0, count_1) = (
+            [metric(it, f"{name}_{x}", label) for it in ends] for x in ("sum", "count")
+        )
         return round((sum_1 - sum_0) / max(1, count_1 - count_0), 4)
 
     idle = percent(3)

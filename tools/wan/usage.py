@@ -25,6 +25,10 @@ def ticks(pid: int) -> int:
     return int(user) + int(system)
 
 
+def metric(page: str, name: str, label: str = "") -> float:
+    return sum(float(value) for labels, value in re.findall(rf"(?m)^\w*{name}(\S*) (\S+)$", page) if label in labels)
+
+
 def wires(network: Network) -> dict[str, dict[str, int]]:
     """The forwarder's counters, by host."""
     rows = struct.iter_unpack(f"{len(COUNTERS)}Q", (network.folder / "counters").read_bytes())
@@ -37,8 +41,7 @@ def totals(network: Network) -> Totals:
     for host, counters in zip(network.hosts, wires(network).values(), strict=True):
         for role in host.role, "wires":
             roles[role].update(counters)
-        if host is not network.lab:
-            roles[host.role].update(ticks=ticks(host.pid), written=field(host.pid, "io", "write_bytes"))
+        roles[host.role].update(ticks=ticks(host.pid), written=field(host.pid, "io", "write_bytes"))
     roles["wires"]["ticks"] = ticks(network.forwarder_pid)
     return roles
 

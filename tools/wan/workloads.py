@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import faults
+import pads
 import stages
 import timeline
 import usage
@@ -27,8 +28,13 @@ Report = dict[str, Any]
 
 # What is kept of the load generator's report.
 TOTALS = ["saved_bytes", "filled", "lost_files", "honest_faults"]
-LATENCIES = ["receipts", "receipts_to_64_kib", "receipts_near_1_mib", "receipts_near_8_mib", "all_reads", "cold_reads"]
+LATENCIES = ["receipts", "receipts_to_64_kib", "receipts_near_1_mib", "receipts_near_8_mib", "receipts_larger"]
+LATENCIES += ["all_reads", "cold_reads"]
 TARGET_S = 0.35
+SMALL_BYTES = 64 << 10
+# A fault's figures are of the uploads that were due from so long before it until so long after.
+AROUND_FAULT_S = 1, 11
+DAY = "--mean-kib=781 --sigma=2 --burst=8 --surges"
 
 
 def small(network: Network, options: Namespace) -> Report:
@@ -37,8 +43,13 @@ def small(network: Network, options: Namespace) -> Report:
 
 
 def day(network: Network, options: Namespace) -> Report:
-    """the same rates with files that average 0.8 MB, in bursts, and twice the uploads for a fifth of the time"""
-    return fleet(network, options, f"--seconds={options.seconds} --mean-kib=781 --sigma=2 --burst=8 --surges")
+    """the same rates with files that average 0.8 MB, in bursts and surges, the large ones in parts and ranges"""
+    return fleet(network, options, f"--seconds={options.seconds} {DAY} --parts")
+
+
+def whole(network: Network, options: Namespace) -> Report:
+    """the same day, with each file in one request"""
+    return fleet(network, options, f"--seconds={options.seconds} {DAY}")
 
 
 def mib1(network: Network, options: Namespace) -> Report:
@@ -69,26 +80,36 @@ def fill(network: Network, options: Namespace) -> Report:
     return fleet(network, options, f"--fill-seconds={options.seconds} --waiting-mib=512")
 
 
-def large(network: Network, _options: Namespace) -> Report:
+def large(network: Network, options: Namespace) -> Report:
     """`put` and `get` of one file of 1.6 GB"""
-    return put_and_get(network, [1_600_000_000], lambda verb: [network.binary, verb])
+    return put_and_get(network, options, [1_600_000_000], lambda verb: [network.binary, verb])
 
 
-def folder(network: Network, _options: Namespace) -> Report:
+def folder(network: Network, options: Namespace) -> Report:
     """`put` and `get` of 10,000 files that average 16 KiB"""
-    return put_and_get(network, small_sizes(10_000), lambda verb: [network.binary, verb])
+    return put_and_get(network, options, small_sizes(10_000), lambda verb: [network.binary, verb])
 
 
-def sync(network: Network, _options: Namespace) -> Report:
-    """`aws s3 sync` of 1,000 such files, there and back, with the `aws` on the PATH and its default settings"""
-    argv = network.lab.command("aws", "s3", "mb", "s3://timed")
-    subprocess.run(argv, env=network.environment(), stdout=subprocess.DEVNULL, check=True)
-    return put_and_get(network, small_sizes(1000), lambda _verb: ["aws", "s3", "sync"])
+def cp(network: Network, options: Namespace) -> Report:
+    """`aws s3 cp` of one file of 2 GB, there and back, with the `aws` on the PATH and its default settings"""
+    make_bucket(network)
+    return put_and_get(network, options, [2_000_000_000], lambda _verb: ["aws", "s3", "cp", "--recursive"])
+
+
+def sync(network: Network, options: Namespace) -> Report:
+    """`aws s3 sync` of 1,000 such files, in the same way"""
+    make_bucket(network)
+    return put_and_get(network, options, small_sizes(1000), lambda _verb: ["aws", "s3", "sync"])
 
 
 ALL: dict[str, Callable[[Network, Namespace], Report]] = {
-    it.__name__: it for it in [small, day, mib1, mib8, idle, fill, large, folder, sync]
+    it.__name__: it for it in [small, day, whole, mib1, mib8, idle, fill, large, folder, cp, sync]
 }
+
+
+def make_bucket(network: Network) -> None:
+    argv = network.lab.command("aws", "s3", "mb", "s3://timed")
+    subprocess.run(argv, env=network.environment(), stdout=subprocess.DEVNULL, check=True)
 
 
 def small_sizes(count: int) -> list[int]:
@@ -98,7 +119,7 @@ def small_sizes(count: int) -> list[int]:
 def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     """The costs count until every byte is sealed, and leave out the reading back that follows."""
     listed, began = network.folder / "receipts.json", time.time()
-    argv = [options.fleet, network.layout, f"--small-receipts={listed}", *arguments.split()]
+    argv = [options.fleet, network.layout, f"--receipts={listed}", *arguments.split(), *options.load.split()]
     argv += ["--hurry", "--harmed"] if options.fault else ["--hurry"]
     argv += ["--shared-catalogue"] if options.postgres else []
     before = sealed = usage.totals(network)
@@ -112,7 +133,9 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
                     began = time.time()
                     if options.stages and not options.fault:
                         watched = ThreadPoolExecutor().submit(timeline.watch, network, options.seconds)
-                    faults.inflict(network, options.fault, options.seconds / max(1, len(options.fault)))
+                    if options.fault:
+                        time.sleep(options.fault_at)
+                        faults.inflict(network, options.fault, each_fault_s(options))
                 if line.startswith("reading back"):
                     sealed = usage.totals(network)
                 if found := re.match(r"(?:.*, after: )?({.*)", line):
@@ -132,13 +155,18 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     return report
 
 
-def over_time(receipts: list[tuple[float, float | None]], options: Namespace) -> Report:
-    """How many small receipts missed the target in each second, and their p50, p99 and longest under each fault."""
-    timed = [(at, took or math.inf) for at, took in receipts]
-    slow = Counter(int(at) for at, took in sorted(timed) if took > TARGET_S)
+def each_fault_s(options: Namespace) -> float:
+    return float((options.seconds - options.fault_at) / len(options.fault))
+
+
+def over_time(receipts: list[tuple[float, float | None, int]], options: Namespace) -> Report:
+    """How many small receipts missed the target in each second, and the p50, p99 and longest of all around a fault."""
+    timed = [(at, took or math.inf, size) for at, took, size in receipts]
+    slow = Counter(int(at) for at, took, size in sorted(timed) if took > TARGET_S and size <= SMALL_BYTES)
     report: Report = {"slow_by_second": " ".join(f"{second}:{count}" for second, count in slow.items())}
     for number, fault in enumerate(options.fault):
-        times = sorted(took for at, took in timed if at * len(options.fault) // options.seconds == number)
+        struck = options.fault_at + number * each_fault_s(options)
+        times = sorted(took for at, took, _ in timed if -AROUND_FAULT_S[0] <= at - struck < AROUND_FAULT_S[1])
         ranked = [times[math.ceil(len(times) * part) - 1] for part in [0.5, 0.99, 1]]
         report.setdefault("faults", []).append([fault, *(round(it, 3) if it < math.inf else None for it in ranked)])
     return report
@@ -155,7 +183,9 @@ def summary(report: Report) -> Report:
     return kept
 
 
-def put_and_get(network: Network, sizes: list[int], command: Callable[[str], list[object]]) -> Report:
+def put_and_get(
+    network: Network, options: Namespace, sizes: list[int], command: Callable[[str], list[object]]
+) -> Report:
     with tempfile.TemporaryDirectory(dir=network.folder) as scratch:
         sent, back, url = Path(scratch, "sent"), Path(scratch, "back"), f"s3://timed/{random.getrandbits(64):x}/"
         sent.mkdir()
@@ -165,6 +195,9 @@ def put_and_get(network: Network, sizes: list[int], command: Callable[[str], lis
 
         report: Report = {}
         for verb, source, target in ("put", sent, url), ("get", url, back):
+            if verb == "get":
+                # Every full segment has then been sealed.
+                pads.until_made(network, options.settle)
             argv, began = network.lab.command(*command(verb), source, target), time.monotonic()
             if subprocess.run(argv, env=network.environment(), cwd=scratch, stdout=subprocess.DEVNULL).returncode:
                 return {**report, "ok": False}

@@ -1,5 +1,7 @@
 //! A file of the traffic.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) const BUCKET: &str = "load";
@@ -29,9 +31,14 @@ impl File {
 
     /// The same bytes, made as they are needed.
     pub(crate) fn chunks(self) -> impl Iterator<Item = Vec<u8>> + Send {
+        self.chunks_of(0..self.size_bytes)
+    }
+
+    pub(crate) fn chunks_of(self, part: Range<usize>) -> impl Iterator<Item = Vec<u8>> + Send {
         let mut contents = self.contents();
-        (0..self.size_bytes).step_by(CHUNK_BYTES).map(move |start| {
-            let mut chunk = vec![0; CHUNK_BYTES.min(self.size_bytes - start)];
+        contents.set_position(part.start as u64);
+        part.clone().step_by(CHUNK_BYTES).map(move |start| {
+            let mut chunk = vec![0; CHUNK_BYTES.min(part.end - start)];
             contents.fill(&mut chunk);
             chunk
         })

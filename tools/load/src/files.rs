@@ -10,9 +10,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::Receipt;
 use tokio::time::Instant;
 
-use crate::Outcome;
 use crate::diary::{Diary, Event};
 use crate::file::{BUCKET, File};
+use crate::{Outcome, StockClient};
 
 const READ_BACK_AT_ONCE: usize = 64;
 
@@ -20,6 +20,8 @@ const READ_BACK_AT_ONCE: usize = 64;
 #[derive(Clone)]
 pub struct Files {
     gateways: Arc<[S3]>,
+    /// The same gateways, if large files go in parts.
+    stock_clients: Option<Arc<[StockClient]>>,
     routing: Routing,
     saved: Arc<Mutex<Vec<File>>>,
     read_bytes: Arc<AtomicU64>,
@@ -58,11 +60,17 @@ impl Files {
         }
         Ok(Self {
             gateways: gateways.into(),
+            stock_clients: None,
             routing: if share_a_catalogue { Routing::Random } else { Routing::ByName },
             saved: Arc::default(),
             read_bytes: Arc::default(),
             diary: None,
         })
+    }
+
+    /// The same files, with the large ones cut up by these clients, one for each gateway.
+    pub fn in_parts(&self, clients: Vec<StockClient>) -> Self {
+        Self { stock_clients: Some(clients.into()), ..self.clone() }
     }
 
     /// The same bucket, with a list of its own that starts empty.
@@ -85,13 +93,21 @@ impl Files {
     }
 
     fn gateway_for(&self, file: File) -> &S3 {
+        &self.gateways[self.route(file)]
+    }
+
+    fn stock_client_for(&self, file: File) -> Option<&StockClient> {
+        Some(&self.stock_clients.as_ref().filter(|_| StockClient::cuts_up(file))?[self.route(file)])
+    }
+
+    fn route(&self, file: File) -> usize {
         let number = match self.routing {
             Routing::Random => rand::random_range(0..self.gateways.len()),
             // The names in a data set differ only in their low bits.
             Routing::ByName => (file.name >> 96) as usize,
             Routing::Only(number) => number,
         };
-        &self.gateways[number % self.gateways.len()]
+        number % self.gateways.len()
     }
 
     /// Writes down what comes of each upload, its receipt, and any wrong read.
@@ -106,18 +122,13 @@ impl Files {
 
     pub(crate) async fn save(&self, file: File) -> Outcome {
         let s3 = self.gateway_for(file);
-        let put = s3.put_chunks(BUCKET, &file.key(), file.size_bytes as u64, file.chunks()).await;
-        let outcome = match put {
-            Ok(()) => {
-                lock(&self.saved).push(file);
-                Outcome::Right
-            }
-            Err(error) if error.is_refusal() => Outcome::Refused,
-            Err(error) => {
-                eprintln!("PUT {}: {error}", file.key());
-                Outcome::Failed
-            }
+        let outcome = match self.stock_client_for(file) {
+            Some(client) => client.save(file).await,
+            None => save_whole(s3, file).await,
         };
+        if outcome == Outcome::Right {
+            lock(&self.saved).push(file);
+        }
         if let Some(diary) = &self.diary {
             diary.note_upload(s3, file, outcome);
         }
@@ -146,6 +157,21 @@ impl Files {
 
     /// Reads a file, and compares every byte.
     pub(crate) async fn read(&self, file: File) -> Answer {
+        let answer = match self.stock_client_for(file) {
+            Some(client) => client.read(file).await,
+            None => self.read_whole(file).await,
+        };
+        match (answer.outcome, &self.diary) {
+            (Outcome::Right, _) => {
+                self.read_bytes.fetch_add(file.size_bytes as u64, Ordering::Relaxed);
+            }
+            (Outcome::Wrong, Some(diary)) => diary.note(&Event::WrongRead(file)),
+            _ => {}
+        }
+        answer
+    }
+
+    async fn read_whole(&self, file: File) -> Answer {
         let mut first_byte = None;
         let outcome = match self.reads_back(file, &mut first_byte).await {
             Ok(true) => Outcome::Right,
@@ -155,9 +181,6 @@ impl Files {
                 if error.is_not_found() { Outcome::Wrong } else { Outcome::Failed }
             }
         };
-        if let (Some(diary), Outcome::Wrong) = (&self.diary, outcome) {
-            diary.note(&Event::WrongRead(file));
-        }
         Answer { outcome, first_byte }
     }
 
@@ -174,7 +197,6 @@ impl Files {
                 return Ok(false);
             }
             offset += chunk.len();
-            self.read_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         }
         Ok(offset == file.size_bytes)
     }
@@ -191,7 +213,7 @@ impl Files {
 
     pub(crate) async fn count_lost_of(&self, files: Vec<File>, at_once: usize) -> usize {
         let gateways = self.gateways.iter().map(S3::bypassing_cache).collect();
-        let uncached = Self { gateways, ..self.clone() };
+        let uncached = Self { gateways, stock_clients: None, ..self.clone() };
         let reads = stream::iter(files).map(|file| uncached.read(file));
         let answers: Vec<_> = reads.buffer_unordered(at_once).collect().await;
         answers.into_iter().filter(|answer| answer.outcome != Outcome::Right).count()
@@ -210,5 +232,16 @@ impl Files {
     /// Their size together.
     pub fn bytes(&self) -> u64 {
         lock(&self.saved).iter().map(|file| file.size_bytes as u64).sum()
+    }
+}
+
+async fn save_whole(s3: &S3, file: File) -> Outcome {
+    match s3.put_chunks(BUCKET, &file.key(), file.size_bytes as u64, file.chunks()).await {
+        Ok(()) => Outcome::Right,
+        Err(error) if error.is_refusal() => Outcome::Refused,
+        Err(error) => {
+            eprintln!("PUT {}: {error}", file.key());
+            Outcome::Failed
+        }
     }
 }

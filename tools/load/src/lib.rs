@@ -18,9 +18,11 @@ pub mod repair;
 mod schedule;
 pub mod sealing;
 pub mod standard;
+mod stock;
 mod traffic;
 
 pub use files::Files;
 pub use latency::{Latency, Outcome, Sample};
 pub use placement::Placement;
+pub use stock::StockClient;
 pub use traffic::{FILES_BEFOREHAND, Record, Traffic, TrafficLog, Workload};

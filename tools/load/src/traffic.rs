@@ -26,6 +26,8 @@ pub const FILES_BEFOREHAND: usize = 50;
 const MAX_FILE_BYTES: usize = 1 << 30;
 /// The target for a receipt's latency is for files up to this size.
 const SMALL_FILE_BYTES: usize = 8 << 20;
+/// A request that leaves later than this was held up by the load's own machine.
+const LATE: Duration = Duration::from_millis(20);
 
 /// How much traffic. The defaults are the standard run's.
 #[derive(Debug, Clone, Copy, Serialize, clap::Args)]
@@ -130,8 +132,12 @@ impl Record {
 
     /// The uploads of files of these sizes.
     pub fn uploads_of(&self, bytes: impl RangeBounds<usize>) -> Vec<Sample> {
-        let uploads = self.uploads.iter().zip(&self.uploaded_files);
-        uploads.filter(|(_, it)| bytes.contains(&it.size_bytes)).map(|(it, _)| *it).collect()
+        self.sized_uploads().filter(|(_, size)| bytes.contains(size)).map(|(it, _)| it).collect()
+    }
+
+    /// Each upload, with its file's size in bytes.
+    pub fn sized_uploads(&self) -> impl Iterator<Item = (Sample, usize)> {
+        self.uploads.iter().zip(&self.uploaded_files).map(|(it, file)| (*it, file.size_bytes))
     }
 }
 
@@ -153,6 +159,7 @@ pub struct TrafficLog {
 #[derive(Default)]
 struct StreamLog {
     sent: usize,
+    sent_late: usize,
     answered: Vec<Request>,
 }
 
@@ -212,7 +219,15 @@ impl TrafficLog {
         Record::new(self.started, self.streams.each_ref().map(|it| lock(it).answered.clone()))
     }
 
-    /// How many have not.
+    /// The share of requests that left late. They are timed from when they were due all the same.
+    pub fn late_percent(&self) -> f64 {
+        let count = |of: fn(&StreamLog) -> usize| {
+            self.streams.iter().map(|it| of(&lock(it))).sum::<usize>() as f64
+        };
+        100.0 * count(|it| it.sent_late) / count(|it| it.sent)
+    }
+
+    /// How many requests have not been answered.
     pub fn in_flight(&self) -> usize {
         self.streams.iter().map(|it| lock(it)).map(|it| it.sent - it.answered.len()).sum()
     }
@@ -251,6 +266,7 @@ impl Arrivals {
                 let (log, started) = (self.log.clone(), self.started);
                 lock(&log).sent += 1;
                 requests.spawn(async move {
+                    lock(&log).sent_late += usize::from((started + at).elapsed() > LATE);
                     let request = Request::answered(file, answer.await, started, at);
                     lock(&log).answered.push(request);
                 });

@@ -17,7 +17,8 @@ use load::reading::{ReadPlan, ReadSet, Readings};
 use load::sealing::{SealWatcher, sealing_timeout, until_all_is_sealed};
 use load::standard::{count_pads, faults, mean_stages_at};
 use load::{
-    FILES_BEFOREHAND, Files, Latency, Outcome, Placement, Record, Sample, Traffic, Workload,
+    FILES_BEFOREHAND, Files, Latency, Outcome, Placement, Record, Sample, StockClient, Traffic,
+    Workload,
 };
 use protocol::SecretKey;
 use serde_json::json;
@@ -31,7 +32,7 @@ use crate::progress::Progress;
 /// sealed, and reads every file back. It prints progress every 30 s, and then one JSON object.
 /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set.
 #[derive(Parser)]
-#[command(bin_name = "cargo xtask fleet")]
+#[command(bin_name = "cargo xtask fleet", args_override_self = true)]
 struct Options {
     /// The folder that `lanternvault layout write` made.
     dir: PathBuf,
@@ -49,6 +50,9 @@ struct Options {
     read_plan: ReadPlan,
     #[command(flatten)]
     workload: Workload,
+    /// Send files of 8 MiB or more in parts, and read them in ranges, as stock clients do.
+    #[arg(long)]
+    parts: bool,
     /// For how long the traffic runs undisturbed.
     #[arg(long, default_value_t = 0)]
     seconds: u64,
@@ -60,10 +64,10 @@ struct Options {
     /// Nodes are being harmed meanwhile, so allow their faults, and read back without waiting for seals.
     #[arg(long)]
     harmed: bool,
-    /// Write when each upload of up to 64 KiB was due and how long it took to this file, as pairs
-    /// of seconds in JSON. One that was not saved took `null`.
+    /// Write each upload to this file, in JSON: when it was due and how long it took, in seconds,
+    /// and its size in bytes. One that was not saved took `null`.
     #[arg(long, value_name = "FILE")]
-    small_receipts: Option<PathBuf>,
+    receipts: Option<PathBuf>,
     /// The URLs of the metrics of gateways and verifiers, whose mean stage times are then reported.
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     metrics: Vec<String>,
@@ -96,10 +100,11 @@ async fn main() -> Result<()> {
     let (reads, receipts) = (record.all_reads(), Latency::of(&record.uploads));
     let [small_receipts, large_receipts] = record.uploads_by_size().map(|it| Latency::of(&it));
     let smallest = record.uploads_of(..=64 << 10);
-    if let Some(file) = &options.small_receipts {
+    if let Some(file) = &options.receipts {
         let took = |it: &Sample| (it.outcome == Outcome::Right).then_some(it.took.as_secs_f64());
-        let pairs = Vec::from_iter(smallest.iter().map(|it| (it.at.as_secs_f64(), took(it))));
-        fs::write(file, serde_json::to_vec(&pairs)?)?;
+        let rows =
+            record.sized_uploads().map(|(it, bytes)| (it.at.as_secs_f64(), took(&it), bytes));
+        fs::write(file, serde_json::to_vec(&Vec::from_iter(rows))?)?;
     }
     let mut report = json!({
         "readings": readings,
@@ -162,7 +167,11 @@ impl Run {
         let endpoints = fs::read_to_string(options.dir.join("endpoints"))?;
         let gateways = endpoints.lines().map(|endpoint| S3::new(endpoint, credentials.clone()));
         let gateways = gateways.collect::<Result<_, _>>()?;
-        let filling = Files::on_gateways(gateways, options.shared_catalogue).await?;
+        let mut filling = Files::on_gateways(gateways, options.shared_catalogue).await?;
+        if options.parts {
+            let clients = endpoints.lines().map(|it| StockClient::new(it, credentials.clone()));
+            filling = filling.in_parts(clients.collect::<Result<_>>()?);
+        }
         let [read_set, traffic] = [filling.another_set(), filling.another_set()];
         let sets = vec![filling.clone(), read_set.clone(), traffic.clone()];
         Ok(Self {
@@ -201,6 +210,7 @@ impl Run {
         sleep(Duration::from_secs(seconds)).await;
         let outage = doomed.as_ref().map(|doomed| doomed.watch(&self.network, &traffic));
         let outage = OptionFuture::from(outage).await.transpose()?;
+        eprintln!("requests that left late: {:.2}%", traffic.log().late_percent());
         let record = traffic.stop().await?;
         self.progress.follow(None);
         Ok((record, outage))
