@@ -5,8 +5,8 @@
 //! [`Planner::poll`] returns [`Command`]s. Time is an argument, counted from any fixed moment.
 //!
 //! Whatever is waiting leaves as one *shared* batch, which follows the last in a lane without waiting
-//! for its receipt. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
-//! of which fills a new segment. That is how a large file travels, and most of a burst.
+//! for its receipt. A large file, or a segment's worth of its parts, travels in *backlog* batches, each of
+//! which fills a new segment. Other files never do, since each would wait for all that segment's bytes.
 
 mod backoff;
 mod depth;
@@ -62,9 +62,12 @@ const MIN_ROOM_PAGES: u32 = (MIN_CUT_BYTES + FOOTER_BYTES).div_ceil(PAGE_BYTES) 
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const SHORT_BATCHES_IN_FLIGHT: u32 = 10;
 /// The most shared batches of one class that wait for receipts.
-const MAX_SHARED_BATCHES: usize = 64;
-/// How many batches' worth of one class may be on the way to nodes. More would only queue for the link.
-const MAX_UNMASKED_BATCHES: usize = 16;
+const MAX_SHARED_BATCHES: usize = 256;
+/// How much of one class may be on the way to nodes in shared batches. It covers 400 MB/s to nodes
+/// that sign in 0.3 s. More would only queue for the link.
+const MAX_UNMASKED_BYTES: usize = 128 << 20;
+/// The same for the parts of large files, whose backlog batches take the rest.
+const MAX_UNMASKED_BULK_BYTES: usize = 32 << 20;
 /// How often timeouts are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -100,8 +103,8 @@ pub struct Planner {
 enum Source {
     Shared(Class),
     Backlog(Class),
-    /// The small files of tenants that flood. They travel as medium ones do, so that they neither
-    /// lengthen other tenants' batches nor fill the lanes that those have begun.
+    /// The small files of tenants that flood, or must leave the reserve alone. They travel as medium ones
+    /// do, so that they neither lengthen other tenants' batches nor fill the lanes that those have begun.
     Flood,
 }
 
@@ -109,11 +112,9 @@ impl Source {
     /// Somebody is waiting for each of these, so they always go first.
     const FIRST: [Self; 2] = [Self::Shared(Class::Small), Self::Shared(Class::Medium)];
     /// The others take turns.
-    const IN_TURN: [Self; 6] = [
+    const IN_TURN: [Self; 4] = [
         Self::Backlog(Class::Full),
         Self::Backlog(Class::Bulk),
-        Self::Backlog(Class::Medium),
-        Self::Backlog(Class::Small),
         Self::Shared(Class::Bulk),
         Self::Flood,
     ];
@@ -379,7 +380,7 @@ impl Planner {
                 return Offer::NothingDue;
             }
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
-            _ if !self.is_due(class, now) => return Offer::NothingDue,
+            _ if !self.is_due(source, now) => return Offer::NothingDue,
             Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
             _ => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
         };
@@ -403,6 +404,7 @@ impl Planner {
             Source::Shared(Class::Small) => {
                 &self.queues[Class::Small as usize].tenants(|_| true) - &self.shares.flooding(now)
             }
+            Source::Flood if self.sectors.is_down_to_reserve(now) => self.barred_from_reserve(now),
             Source::Flood => self.shares.flooding(now),
             Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
         }
@@ -414,16 +416,18 @@ impl Planner {
         &self.queues[Class::Small as usize].tenants(is_burst) | &self.shares.heavy(now)
     }
 
-    fn is_due(&mut self, class: Class, now: Duration) -> bool {
+    fn is_due(&mut self, source: Source, now: Duration) -> bool {
+        let (queue, class) = source.classes();
         let ((batches, unmasked_bytes), batch_bytes) =
             (self.flights.shared(class), self.batch_bytes(class));
-        let most_bytes = MAX_UNMASKED_BATCHES * batch_bytes.min(MEDIUM_BATCH_BYTES);
+        let most_bytes =
+            if class == Class::Bulk { MAX_UNMASKED_BULK_BYTES } else { MAX_UNMASKED_BYTES };
         if batches >= MAX_SHARED_BATCHES || unmasked_bytes >= most_bytes {
             return false;
         }
         let interval = MIN_INTERVAL.max(self.flights.typical(class) / SHORT_BATCHES_IN_FLIGHT);
         let due = self.last_sent[class as usize] + interval;
-        let is_long_enough = self.queues[class as usize].waiting_bytes() >= batch_bytes;
+        let is_long_enough = self.queues[queue as usize].waiting_bytes() >= batch_bytes;
         let is_due = batches == 0 || is_long_enough || due <= now;
         if !is_due {
             self.next_poll = self.next_poll.min(due);

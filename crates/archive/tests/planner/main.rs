@@ -1,6 +1,7 @@
 //! The planner on virtual time. Every run checks the rules in `network` and `files`, and that every
 //! file gets an answer. Run with `--no-capture` to see each scenario's figures.
 
+mod day;
 mod files;
 mod folder;
 mod large;
