@@ -39,6 +39,7 @@ mod meter;
 mod names;
 mod pool;
 mod progress;
+mod read_ahead;
 mod reverse;
 mod router;
 mod scarcity;
@@ -49,6 +50,7 @@ mod timekeeper;
 mod tls;
 mod traffic;
 mod transport;
+mod tuning;
 mod uplink;
 mod wire;
 

@@ -21,6 +21,9 @@ const LOOKS_PER_SILENCE: u32 = 16;
 /// A body starts with short frames, so that some are whole even if a very slow link carries no more.
 const SHORT_FRAMES: usize = 16;
 const SHORT_FRAME_BYTES: usize = 16 << 10;
+/// Later it is handed over in pieces that the link takes in about this time.
+const PIECE_TIME: Duration = Duration::from_millis(10);
+const MAX_PIECE_FRAMES: usize = 16;
 /// Replies on one connection take turns by the frame, so one that this much overtakes is not queued.
 const LONGEST_QUEUE_BYTES: usize = 128 * MAX_FRAME_BYTES as usize;
 
@@ -42,6 +45,7 @@ pub struct Progress(Arc<Counts>);
 struct Counts {
     sent_bytes: AtomicUsize,
     received_bytes: AtomicUsize,
+    sending_began: OnceLock<Instant>,
     reply_began: OnceLock<Instant>,
     reply: Mutex<Arc<Mutex<Vec<u8>>>>,
     connection: Mutex<Option<Inflow>>,
@@ -49,7 +53,7 @@ struct Counts {
 
 impl Progress {
     /// The bytes of the request that the connection has taken. Its buffers may still hold the last
-    /// few hundred kilobytes.
+    /// few hundred kilobytes, or on a fast link what that carries in a round trip.
     pub fn sent_bytes(&self) -> usize {
         self.0.sent_bytes.load(Relaxed)
     }
@@ -130,7 +134,7 @@ impl Patience {
     }
 }
 
-/// A request's or a reply's body. One that is watched is handed over a frame at a time, to be counted.
+/// A request's or a reply's body. One that is watched is handed over a piece at a time, to be counted.
 pub(crate) struct Outgoing {
     pub(crate) rest: Bytes,
     pub(crate) progress: Option<Progress>,
@@ -153,6 +157,17 @@ impl Drop for Outgoing {
     }
 }
 
+/// How much more to hand over, once so much has been taken in this time. Each piece wakes two tasks.
+fn piece_bytes(sent_bytes: usize, took: Duration) -> usize {
+    if sent_bytes < SHORT_FRAMES * SHORT_FRAME_BYTES {
+        return SHORT_FRAME_BYTES;
+    }
+    // Empty buffers take the first bytes at once, however slow the link is.
+    let bytes = sent_bytes as f64 * PIECE_TIME.div_duration_f64(took).min(0.125);
+    (bytes as usize / MAX_FRAME_BYTES as usize).clamp(1, MAX_PIECE_FRAMES)
+        * MAX_FRAME_BYTES as usize
+}
+
 impl Body for Outgoing {
     type Data = Bytes;
     type Error = Infallible;
@@ -163,8 +178,8 @@ impl Body for Outgoing {
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
         let mut bytes = self.rest.len();
         if let Some(progress) = &self.progress {
-            let is_early = progress.sent_bytes() < SHORT_FRAMES * SHORT_FRAME_BYTES;
-            bytes = bytes.min(if is_early { SHORT_FRAME_BYTES } else { MAX_FRAME_BYTES as usize });
+            let began = progress.0.sending_began.get_or_init(Instant::now);
+            bytes = bytes.min(piece_bytes(progress.sent_bytes(), began.elapsed()));
             progress.0.sent_bytes.fetch_add(bytes, Relaxed);
         }
         Poll::Ready((bytes > 0).then(|| Ok(Frame::data(self.rest.split_to(bytes)))))
@@ -189,6 +204,14 @@ mod tests {
         let began = Instant::now();
         patience.run_out(|| moved_bytes(began.elapsed().as_secs_f64()) as usize).await;
         began.elapsed().as_secs()
+    }
+
+    #[test]
+    fn pieces_grow_only_on_a_link_that_has_proved_fast() {
+        let piece_kib =
+            |sent_kib: usize, ms| piece_bytes(sent_kib << 10, Duration::from_millis(ms)) >> 10;
+        assert_eq!([piece_kib(0, 0), piece_kib(512, 0), piece_kib(8192, 8000)], [16, 64, 64]);
+        assert_eq!(piece_kib(8192, 40), 1024);
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,8 @@ use crate::names::Names;
 
 /// No TLS record begins like this.
 const MAGIC: [u8; 20] = *b"lanternvault offer 1";
+/// The first byte of a handshake.
+const TLS_HANDSHAKE: u8 = 22;
 const OFFER_BYTES: usize = size_of::<Offer>();
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// An unused socket is replaced this often, since nothing would show that it is dead.
@@ -86,12 +88,29 @@ pub(crate) async fn offer(
     let mut socket = timeout(DIAL_TIMEOUT, dial).await??;
     let offer: Offer = (MAGIC, key.public(), key.sign(&message(caller.key)));
     socket.write_all(&codec::encode(&offer)).await?;
-    match timeout(OFFER_LIFE, socket.peek(&mut [0])).await.ok().transpose()? {
-        Some(0) => Err(io::ErrorKind::UnexpectedEof.into()),
+    let mut first = [0];
+    match timeout(OFFER_LIFE, socket.peek(&mut first)).await.ok().transpose()? {
+        // A caller that takes no offers answers with an alert, or hangs up.
+        Some(_) if first != [TLS_HANDSHAKE] => Err(io::ErrorKind::ConnectionRefused.into()),
         peeked => Ok(peeked.map(|_| socket)),
     }
 }
 
 fn message(caller: PublicKey) -> Vec<u8> {
     codec::encode(&(MAGIC, caller))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Router, serve};
+
+    #[tokio::test]
+    async fn an_offer_to_a_peer_that_takes_none_fails() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let key = SecretKey::generate();
+        let peer = Peer { key: key.public(), address: listener.local_addr().unwrap().to_string() };
+        tokio::spawn(serve(listener, &key, Router::new(()), Limits::default()));
+        assert!(offer(&SecretKey::generate(), &Names::default(), &peer).await.is_err());
+    }
 }

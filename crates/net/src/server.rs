@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use fair::Weight;
 use protocol::{Peer, PublicKey, SecretKey, TrafficClass};
-use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -23,7 +22,7 @@ use crate::names::Names;
 use crate::seats::Seats;
 use crate::session::{Service, Session};
 use crate::uplink::{Pacer, Uplink};
-use crate::{Limits, Router, reverse, tls, wire};
+use crate::{Limits, Router, reverse, tls};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -178,9 +177,6 @@ impl Server {
         let Some((mut stream, (caller, class))) = greeted else { return Ok(()) };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
-        if class.has_long_bodies() {
-            SockRef::from(&*stream.socket()).set_tcp_notsent_lowat(wire::UNSENT_BYTES)?;
-        }
         let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, class), close);
         let _proof_seat =

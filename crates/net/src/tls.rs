@@ -29,6 +29,9 @@ const PUBLIC_DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// Room for a whole frame with its header, which then leaves in one system call.
+const BUFFER_BYTES: usize = crate::wire::MAX_FRAME_BYTES as usize + 1024;
+
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
 const CLASSES: [TrafficClass; 5] = [
     TrafficClass::Proof,
@@ -94,8 +97,10 @@ impl Connector {
             let name = ServerName::from(socket.peer_addr()?.ip());
             let inflow = Inflow::from_server(class);
             let silence = class.has_long_bodies().then(Silence::default);
-            let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
-            let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
+            let mut socket = BeneathTls::new(socket, inflow.clone(), silence);
+            socket.bound_unsent()?;
+            let mut stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
+            stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
         };
         shake_hands.await.map_err(|error| {
@@ -129,9 +134,14 @@ impl Acceptor {
     ) -> io::Result<(Accepted, (PublicKey, TrafficClass))> {
         socket.set_nodelay(true)?;
         let inflow = Inflow::from_caller();
-        let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence: None };
-        let stream = self.0.accept(socket).await?;
-        let caller = agreed(stream.get_ref().1)?;
+        let socket = BeneathTls::new(socket, inflow.clone(), None);
+        let mut stream = self.0.accept(socket).await?;
+        let caller @ (_, class) = agreed(stream.get_ref().1)?;
+        let (socket, session) = stream.get_mut();
+        session.set_buffer_limit(Some(BUFFER_BYTES));
+        if class.has_long_bodies() {
+            socket.bound_unsent()?;
+        }
         Ok((AboveTls { stream, inflow }, caller))
     }
 }

@@ -7,12 +7,12 @@ use daemon::lock;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 
-/// A whole `production` segment fits in flight, so it hardly waits for a round trip.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 16 << 20;
+/// A segment of 32 MiB fits in flight with its header, so it waits for no round trip.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 48 << 20;
 /// Bodies are read as fast as they come, so a large window does not make a large buffer.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 pub(crate) const MAX_FRAME_BYTES: u32 = 64 << 10;
-/// How much of a long body may wait in the socket. On a slow link, pings and later calls would
+/// How much of a long body may wait in the socket on a slow link. Pings and later calls would
 /// otherwise wait behind megabytes, all of which are sent even if their call is cancelled.
 pub(crate) const UNSENT_BYTES: u32 = 128 << 10;
 pub(crate) const MAX_HEADER_BYTES: u32 = 2 << 10;

@@ -12,6 +12,8 @@ use tokio::time::{Sleep, sleep};
 
 use super::Inflow;
 use crate::meter;
+use crate::read_ahead::ReadAhead;
+use crate::tuning::Tuning;
 
 /// A ping is sent after 2 s of silence, so this leaves 10 s for its answer or for any other byte.
 const LONGEST_SILENCE_S: u32 = 12;
@@ -23,7 +25,20 @@ pub(crate) struct BeneathTls {
     pub(crate) stream: TcpStream,
     pub(crate) inflow: Inflow,
     /// With this, the connection fails once the peer has long been silent although an answer is due.
-    pub(crate) silence: Option<Silence>,
+    silence: Option<Silence>,
+    ahead: ReadAhead,
+    tuning: Tuning,
+}
+
+impl BeneathTls {
+    pub(crate) fn new(stream: TcpStream, inflow: Inflow, silence: Option<Silence>) -> Self {
+        Self { stream, inflow, silence, ahead: ReadAhead::default(), tuning: Tuning::new() }
+    }
+
+    /// For a connection with long bodies.
+    pub(crate) fn bound_unsent(&mut self) -> io::Result<()> {
+        self.tuning.bound_unsent(&self.stream)
+    }
 }
 
 /// Seconds are counted one by one, so that a pause of our own is not held against the peer.
@@ -64,8 +79,8 @@ impl AsyncRead for BeneathTls {
         lock(&self.inflow.0).before_read()?;
         ready!(meter::poll_slice(context));
         let before = buffer.filled().len();
-        let Self { stream, inflow, silence } = &mut *self;
-        let read = Pin::new(stream).poll_read(context, buffer)?;
+        let Self { stream, inflow, silence, ahead, .. } = &mut *self;
+        let read = ahead.poll_read(stream, context, buffer)?;
         if let Some(silence) = silence {
             if read.is_ready() {
                 silence.seconds = 0;
@@ -129,7 +144,9 @@ impl AsyncWrite for BeneathTls {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices)?;
+        let Self { stream, tuning, .. } = &mut *self;
+        tuning.before_write(stream)?;
+        let written = Pin::new(stream).poll_write_vectored(context, slices)?;
         if let Some(silence) = &mut self.silence {
             let was_full = std::mem::replace(&mut silence.is_socket_full, written.is_pending());
             if written.is_pending() {
