@@ -34,6 +34,33 @@ def cut(_network: Network, host: Host) -> Iterator[None]:
     subprocess.run(["ip", "-n", host.namespace, "link", "set", "wan", "up"], check=True)
 
 
+@contextmanager
+def hide(network: Network, host: Host) -> Iterator[None]:
+    """Only the gateways lose it. Packets that are routed to the loopback device vanish without an error."""
+    gateways = [it for it in network.hosts if it.role == "gateway" and it.region != host.region]
+
+    def route(verb: str) -> None:
+        for gateway in gateways:
+            for here, there in (gateway, host), (host, gateway):
+                subprocess.run(["ip", "-n", here.namespace, "route", verb, there.address, "dev", "lo"], check=True)
+
+    route("add")
+    yield
+    route("delete")
+
+
+@contextmanager
+def slow(_network: Network, host: Host) -> Iterator[None]:
+    """Each sync takes a second. Being traced also slows its other system calls."""
+    syncs = "fsync,fdatasync,syncfs"
+    argv = ["strace", "-fqq", "-o/dev/null", f"-etrace={syncs}", f"-einject={syncs}:delay_enter=1s", f"-p{host.pid}"]
+    with subprocess.Popen(argv) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
+
+
 def verifier(network: Network) -> list[Host]:
     """The one beside the gateway, whose answers would come first."""
     return [next(it for it in network.hosts if it.role == "verifier")]
@@ -54,7 +81,9 @@ def region(network: Network) -> list[Host]:
     return [it for it in network.hosts if it.region == busiest.region]
 
 
-HARMS: dict[str, Callable[[Network, Host], AbstractContextManager[None]]] = {"kill": kill, "pause": pause, "cut": cut}
+HARMS: dict[str, Callable[[Network, Host], AbstractContextManager[None]]] = {
+    it.__name__: it for it in [kill, pause, cut, hide, slow]
+}
 VICTIMS = {it.__name__: it for it in [verifier, node, region]}
 ALL = [f"{harm}:{victim}" for harm in HARMS for victim in VICTIMS]
 
