@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 # The settings that docs/operations/deploy.md asks for.
-TCP_SETTINGS = ["tcp_rmem=4096 4194304 33554432", "tcp_wmem=4096 16384 16777216", "tcp_slow_start_after_idle=0"]
+TCP_SETTINGS = ["tcp_rmem=4096 4194304 67108864", "tcp_wmem=4096 16384 67108864", "tcp_slow_start_after_idle=0"]
 
 
 @dataclass
