@@ -97,6 +97,8 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ExpectLane>,
     commit,
     call::<Open>,
+    call::<OpenAndCertify>,
+    call::<AwaitEvidence>,
     call::<ShowLock>,
     call::<KeepReceipt>,
     call::<RecallLane>,

@@ -71,8 +71,12 @@ impl LogWitness {
         lock(&self.held).marks.of(verifier).max_by_key(|mark| mark.statement.height).cloned()
     }
 
-    /// Takes a genuine mark from another witness, unless we hold a later one.
-    pub(crate) fn adopt(&self, mark: Mark) {
+    /// Takes a mark from another witness, unless it is forged or we hold a later one.
+    pub(crate) fn adopt(&self, mark: Mark, network: &NetworkKey) {
+        let is_covered = lock(&self.held).marks.covers(&mark);
+        if is_covered || !mark.is_genuine(network) {
+            return;
+        }
         let Held { marks, replaced, version } = &mut *lock(&self.held);
         let LogMark { run, height, .. } = mark.statement;
         let others = Vec::from_iter(marks.of(mark.author).filter(|it| it.statement.run != run));
@@ -135,8 +139,12 @@ impl LogWitness {
     }
 
     /// Syncs the marks of all replies so far, and says whether it could. Concurrent calls share a sync.
-    pub(crate) async fn sync(&self) -> bool {
+    pub(crate) fn sync(&self) -> impl Future<Output = bool> {
         let wanted = lock(&self.held).version;
+        self.sync_through(wanted)
+    }
+
+    async fn sync_through(&self, wanted: u64) -> bool {
         let mut synced = self.synced.clone().lock_owned().await;
         if *synced >= wanted {
             return true;

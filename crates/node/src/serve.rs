@@ -6,7 +6,9 @@ use std::time::Instant;
 use daemon::lock;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes, ListStandby};
-use protocol::calls::lanes::{ExpectLane, KeepReceipt, MaskBatch, RecallLane, ShowLock};
+use protocol::calls::lanes::{
+    AwaitEvidence, ExpectLane, KeepReceipt, MaskBatch, RecallLane, ShowLock,
+};
 use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
@@ -52,6 +54,9 @@ impl Node {
             })
             .route::<ShowLock>(|node: Arc<Self>, caller, ShowLock(lock)| async move {
                 node.clone().timed("show_lock", node.tails.show_lock(caller, lock)).await
+            })
+            .route::<AwaitEvidence>(|node: Arc<Self>, caller, call| async move {
+                node.clone().timed("await_evidence", node.tails.await_evidence(caller, call)).await
             })
             .route::<KeepReceipt>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("keep_receipt", node.tails.clone().keep_receipt(caller, call))

@@ -4,10 +4,10 @@ use codec::AtMost;
 use net::Router;
 use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
-use protocol::calls::lanes::{KeepReceipt, MaskBatch, Open, ShowLock};
+use protocol::calls::lanes::{AwaitEvidence, KeepReceipt, MaskBatch, Open, ShowLock};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
-use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, ListCertified};
-use protocol::{ChainHash, Committed, Peer, PublicKey, Signed};
+use protocol::calls::tails::{BatchList, CertifyBatch, FreePadsBySeal, ListBatches, ListCertified};
+use protocol::{BatchHeader, ChainHash, Committed, Peer, PublicKey, Signed};
 
 use crate::{Conduct, Party, World};
 
@@ -18,6 +18,7 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         })
         .route::<MaskBatch>(mask)
         .route::<ShowLock>(open)
+        .route::<AwaitEvidence>(await_evidence)
         .route::<KeepReceipt>(keep_receipt)
         .route::<Read>(read)
         .route::<FindReplicas>(find_replicas)
@@ -107,6 +108,15 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
     let nodes = party.world.borrow().sectors[&lock.statement.lane.sector].nodes.clone();
     let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
     Ok(Open { lock, seat: seat as u8, openings: Vec::new() })
+}
+
+async fn await_evidence(party: Party, _: PublicKey, call: AwaitEvidence) -> Result<(), NodeError> {
+    let BatchHeader { lane, batch, .. } = call.header;
+    if party.conduct().await == Conduct::Forgetful || !party.world.borrow().nodes_certify {
+        return Err(NodeError::NotFound);
+    }
+    let asked = CertifyBatch { sector: lane.sector, placed: lane.place(batch) };
+    party.when(|world| world.saved_batch(asked)).await.map(drop).map_err(|_| NodeError::NotFound)
 }
 
 async fn keep_receipt(party: Party, _: PublicKey, call: KeepReceipt) -> Result<(), NodeError> {

@@ -61,8 +61,10 @@ pub struct World {
     pub evicted: BTreeSet<PublicKey>,
     /// Nodes that are silent, and are still members.
     pub absent: BTreeSet<PublicKey>,
-    /// While it does, no node says whether it has kept a certificate.
+    /// While it does, no node says whether it has kept a certificate that was brought to it.
     pub withholds_receipts: bool,
+    /// Whether nodes get certificates from the verifiers, and so need none brought.
+    pub nodes_certify: bool,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// How far the verifiers' clocks are behind this machine's.
@@ -142,6 +144,7 @@ impl World {
             evicted: BTreeSet::new(),
             absent: BTreeSet::new(),
             withholds_receipts: false,
+            nodes_certify: false,
             inquiries: 0,
             clocks_behind: Duration::ZERO,
             balance: Credits::MAX_SUPPLY,

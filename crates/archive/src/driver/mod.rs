@@ -2,6 +2,7 @@
 //! each command in a task of its own, and tells the planner what came of it.
 
 mod calls;
+mod evidence;
 mod packing;
 mod sending;
 mod stranded;

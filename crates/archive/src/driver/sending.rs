@@ -1,5 +1,5 @@
 //! One attempt: a batch and its signed header go to three nodes, the verifiers' shares come back,
-//! and the certificate goes to the nodes.
+//! and the nodes say that they have the certificate too.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -11,20 +11,20 @@ use daemon::lock;
 use futures::future::join_all;
 use net::{Encoded, Patience, Progress};
 use proof::{Batch, PAGE_BYTES};
-use protocol::calls::lanes::{KeepReceipt, LaneError, MaskBatch, ShowLock, SignedBatch};
-use protocol::calls::node::NodeError;
+use protocol::calls::lanes::{LaneError, MaskBatch, ShowLock, SignedBatch};
 use protocol::calls::tails::Uncertified;
 use protocol::{
-    BatchHeader, Certified, ChainHash, Committed, Form, LaneId, LaneTerms, Peer, Place, REPLICAS,
-    Saved, Signed,
+    BatchHeader, Certified, ChainHash, Committed, LaneId, LaneTerms, Peer, Place, REPLICAS, Saved,
+    Signed,
 };
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
 use super::Driver;
+use super::evidence::Confirmations;
 use crate::batch::{Ciphertext, SavedBatch};
 use crate::metrics::StageTimes;
-use crate::planner::{AttemptId, BatchId, Destination, Event, MaskFailure, STORE_TIMEOUT};
+use crate::planner::{AttemptId, BatchId, Destination, Event, MaskFailure};
 use crate::sealed::find_sealed;
 
 /// The planner acts on a late answer long before this.
@@ -32,6 +32,9 @@ const MASK_PATIENCE: Patience =
     Patience { silence: Duration::from_secs(60), least_bytes_per_s: 8 << 10 };
 /// How often the planner hears how far a batch has got: at first, and once it has been long on its way.
 const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+/// A node's word on its certificate is one trip behind ours, so it is late so many times sooner than a
+/// whole batch is.
+const BRING_SOONER: u32 = 4;
 const LONG_BATCH_BYTES: usize = 4 << 20;
 
 /// What the attempts in one lane share.
@@ -78,6 +81,7 @@ impl Driver {
 
             tracing::debug!(target: "stages", ?lane, index, bytes = bytes.len(), "sent");
             let (masked, checked) = (OnceLock::new(), OnceLock::new());
+            let confirmations = Confirmations::ask(&self.network, &attempt.to, header.statement);
             let deliver = async {
                 tokio::select! {
                     biased;
@@ -89,11 +93,15 @@ impl Driver {
             let mut certificate = tokio::select! {
                 certificate = self.certify(&attempt, batch, &checked) => certificate,
                 never = deliver => never,
+                never = confirmations.collect() => match never {},
             };
             // It can only put off what the planner does next, so that need not be woken.
             lock(&self.state).planner.handle(Event::Certified(attempt.id), self.now());
+            // Nodes that have needed the relay are unlikely to hear from the verifiers.
+            let relayed_at = *masked.get_or_init(Instant::now) + attempt.relay_after;
+            let bring_at = relayed_at.min(Instant::now() + attempt.relay_after / BRING_SOONER);
             while let Some(made) = &certificate
-                && !self.store_on_nodes(&attempt, made).await
+                && !self.store_on_nodes(&attempt, made, &confirmations, bring_at).await
             {
                 sleep(self.network.genesis().profile.slot()).await;
                 certificate = Box::pin(self.certify(&attempt, batch, &checked)).await;
@@ -246,33 +254,6 @@ impl Driver {
             opened
         };
         join_all((0..REPLICAS).map(open)).await.into_iter().collect()
-    }
-
-    /// Says whether all three nodes have synced a certificate. Until the batch is sealed, a few lost
-    /// journals can leave the verifiers unable to make it again, and any node may be the last.
-    async fn store_on_nodes(&self, attempt: &Attempt, certificate: &Certified<Saved>) -> bool {
-        if certificate.statement.replicas.iter().any(|it| it.form != Form::Masked) {
-            return true;
-        }
-        let call = KeepReceipt { certificate: certificate.clone(), marks: self.network.marks() };
-        let store = async |seat: usize| match self
-            .network
-            .client()
-            .call(&attempt.to.nodes[seat], &call, STORE_TIMEOUT)
-            .await
-        {
-            Ok(Ok(())) => {
-                let stored = Event::Stored { attempt: attempt.id, seat };
-                lock(&self.state).planner.handle(stored, self.now());
-                true
-            }
-            Ok(Err(NodeError::Busy)) => false,
-            _ => {
-                self.tell(Event::Unopened { attempt: attempt.id, seat });
-                false
-            }
-        };
-        !join_all((0..REPLICAS).map(store)).await.contains(&false)
     }
 
     /// Waits for as long as it takes. `None` if the ledger no longer knows whether it kept the batch.

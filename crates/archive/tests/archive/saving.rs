@@ -329,3 +329,21 @@ async fn a_file_has_no_receipt_until_all_three_nodes_keep_its_certificate() {
     rig.standin.direct(&node, Conduct::Honest);
     rig.assert_holds(&saving.await.unwrap(), b"bytes").await;
 }
+
+#[tokio::test]
+async fn nodes_that_get_a_certificate_by_themselves_need_none_brought_but_are_each_awaited() {
+    let rig = Rig::ready(3).await;
+    let node = rig.standin.world.borrow().nodes[0].clone();
+    rig.standin.change(|world| {
+        (world.holds_seals, world.nodes_certify, world.withholds_receipts) = (true, true, true);
+    });
+    rig.assert_holds(&rig.save("file", b"bytes").await.unwrap(), b"bytes").await;
+
+    rig.standin.direct(&node, Conduct::Forgetful);
+    rig.standin.change(|world| world.withholds_receipts = false);
+    let before = saved_batches(&rig);
+    tokio::select! {
+        saved = rig.save("next", b"bytes") => panic!("it did not wait: {:?}", saved.err()),
+        () = until(|| saved_batches(&rig) > before + 1) => {}
+    }
+}

@@ -1,7 +1,7 @@
 //! Keeping each masked batch's certificate until its segment is sealed.
 //!
-//! The owner brings it before it acknowledges the batch, since verifiers may be unable to sign again.
-//! The node fetches any that an owner did not live to bring.
+//! Verifiers may be unable to sign again, so the node combines it from their replies to its openings.
+//! Failing that the owner brings it, and the node fetches any that an owner did not live to bring.
 //!
 //! A segment's data root is over all its batches. So if this disk is one day put back from a backup
 //! that has only the first of them, and is the last copy, their certificates show that they were
@@ -18,6 +18,7 @@ use net::Principal;
 use protocol::calls::lanes::{KeepReceipt, LaneRecord, RecallLane};
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::{ListCertified, ListHeaders};
+use protocol::calls::witness::Marks;
 use protocol::{
     BatchHeader, Certified, Contents, LaneId, PublicKey, REPLICAS, ReplicaId, Saved, Signed,
 };
@@ -49,16 +50,24 @@ impl TailKeeper {
             return sealed.map(drop).ok_or(NodeError::NotFound);
         };
         (held.replica.owner == caller).then_some(()).ok_or(NodeError::Unauthorised)?;
-        let (turn, keeper) = (self.masking.turn(caller).await?, self.clone());
+        let (_turn, network) = (self.masking.turn(caller).await?, self.network.genesis().key);
+        let genuine = blocking(move || Some(certificate).filter(|it| it.is_genuine(&network)));
+        self.sync_receipt(held.key, genuine.await.ok_or(NodeError::Invalid)?, &marks).await
+    }
+
+    /// Syncs a genuine certificate, the batch's lock certificate, and our marks with these.
+    pub(super) async fn sync_receipt(
+        &self,
+        key: BatchKey,
+        certificate: Certified<Saved>,
+        marks: &Marks,
+    ) -> Result<(), NodeError> {
+        let masked = self.masked.clone();
         let keep = blocking(move || {
-            let (_turn, batches) = (turn, &keeper.masked.batches);
-            if !certificate.is_genuine(&keeper.network.genesis().key) {
-                return Err(NodeError::Invalid);
-            }
-            batches.keep_certificate(&held.key, &certificate).map_err(|_| NodeError::Disk)?;
-            Ok(batches.sync_certificates(&held.key)?)
+            masked.batches.keep_certificate(&key, &certificate).map_err(|_| NodeError::Disk)?;
+            Ok(masked.batches.sync_certificates(&key)?)
         });
-        let (kept, has_marks) = tokio::join!(keep, self.network.keep_marks(&marks));
+        let (kept, has_marks) = tokio::join!(keep, self.network.keep_marks(marks));
         kept.and(has_marks.then_some(()).ok_or(NodeError::Disk))
     }
 

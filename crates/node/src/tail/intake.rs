@@ -1,5 +1,4 @@
-//! The node's part of a receipt: it masks, syncs and checks a batch, signs for it, gets its lock
-//! certificate from the verifiers, and sends them the openings that this picks.
+//! A node takes a batch: it masks, syncs and checks it, and signs for it.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -9,15 +8,14 @@ use daemon::{blocking, lock};
 use itertools::Itertools;
 use net::Principal;
 use proof::Batch;
-use protocol::calls::lanes::{MaskBatch, Open};
+use protocol::calls::lanes::MaskBatch;
 use protocol::calls::node::NodeError;
 use protocol::calls::tails::{FetchPad, SealSoon};
-use protocol::{BatchHeader, Certified, Committed, LaneId, Locked, PadState, PublicKey, Signed};
-use tokio::time::timeout;
+use protocol::{Committed, LaneId, PadState, PublicKey, Signed};
 
 use super::TailKeeper;
 use super::lanes::Lane;
-use crate::masked::{BatchKey, PadKey};
+use crate::masked::PadKey;
 
 impl TailKeeper {
     /// Returns once the node is ready for a lane's first batch.
@@ -50,7 +48,7 @@ impl TailKeeper {
     /// Masks a batch that is sent again anew, if its copy has been damaged since it was signed for.
     async fn mend(&self, caller: PublicKey, lane: &Lane, call: MaskBatch) -> Result<(), NodeError> {
         let (turn, masked) = (self.masking.turn(caller).await?, self.masked.clone());
-        let (replica, key) = (lane.replica(), key_of(lane, &call.header.statement));
+        let (replica, key) = (lane.replica(), lane.key_of(&call.header.statement));
         let mend = move || {
             let (_turn, batch) = (turn, key.placed.batch);
             // One that is no longer held was sealed, or left out of its lane.
@@ -78,7 +76,7 @@ impl TailKeeper {
             if !keeper.admit(&in_lane, &call)? {
                 return Ok(None);
             }
-            let key = key_of(&in_lane, &header);
+            let key = in_lane.key_of(&header);
             let masked = keeper.masked.mask(in_lane.replica(), key, &call.bytes);
             // A batch that fills its segment has the data root as its hash.
             if header.batch.pages < keeper.store.layout().pages()
@@ -96,7 +94,7 @@ impl TailKeeper {
         };
         lane.commit(header.index, sign).await?;
         log_stage(header.lane, header.index, "signed");
-        tokio::spawn(self.carry(lane, header.index));
+        tokio::spawn(self.carry(lane, header));
         Ok(())
     }
 
@@ -135,64 +133,6 @@ impl TailKeeper {
         }
         self.check_room()?;
         (self.headroom(&lane.terms.seal) > 0).then_some(()).ok_or(NodeError::NoPad)
-    }
-
-    /// Trips 2 to 4. If they fail, the owner relays them or sends the batch elsewhere.
-    async fn carry(self: Arc<Self>, lane: Arc<Lane>, index: u32) {
-        let trips = async {
-            let chain = |first| lane.signed(first, index);
-            let lock = self.network.lock_batch(&lane.terms, chain, index).await?;
-            log_stage(lane.terms.id, index, "locked");
-            let open = self.open(&lane, lock).await?;
-            self.network.open_batch(&lane.terms, &open).await?;
-            log_stage(lane.terms.id, index, "opened");
-            Ok::<_, Box<dyn std::error::Error + Send + Sync>>(())
-        };
-        // The lock waits for the slowest node's bytes, and a lane fills for half a window at most.
-        let patience = self.profile().window() / 2 + self.profile().deadline();
-        if let Err(why) = timeout(patience, trips).await.unwrap_or_else(|late| Err(late.into()))
-            && self.throttle.allows("carry", lane.replica().id)
-        {
-            tracing::info!(lane = ?lane.terms.id, index, %why, "verifiers did not vote for a batch");
-        }
-    }
-
-    /// Answers a first challenge that the owner has relayed.
-    pub(crate) async fn show_lock(
-        &self,
-        caller: PublicKey,
-        lock: Certified<Locked>,
-    ) -> Result<Open, NodeError> {
-        let lane = self.lane_of(caller, lock.statement.lane).await?;
-        let _turn = self.masking.turn(caller).await?;
-        let (network, Certified { statement, signature }) =
-            (self.network.genesis().key, lock.clone());
-        if !blocking(move || network.signed(&statement, &signature)).await {
-            return Err(NodeError::Invalid);
-        }
-        self.open(&lane, lock).await
-    }
-
-    async fn open(&self, lane: &Lane, lock: Certified<Locked>) -> Result<Open, NodeError> {
-        let chain = lock.statement.chain;
-        let index = chain.batches.saturating_sub(1);
-        let header = lane.signed(index, index).pop().map(|it| it.header.statement);
-        let header = header.filter(|it| it.hash() == chain.headers).ok_or(NodeError::NotFound)?;
-        let (key, masked) = (key_of(lane, &header), self.masked.clone());
-        masked.batches.note_challenge(&key);
-        let targets = lane.terms.first_challenge(lane.seat, header.batch, &lock.signature);
-        let (seat, throttle) = (lane.seat as u8, self.throttle.clone());
-        let open = move || {
-            if let Err(error) = masked.batches.keep_lock(&key, &lock)
-                && throttle.allows("lock", key.replica)
-            {
-                tracing::warn!(replica = %key.replica, %error, "cannot keep a lock certificate");
-            }
-            let openings =
-                targets.iter().map(|it| masked.open_leaf(&key, it.leaf)).try_collect()?;
-            Ok(Open { lock, seat, openings })
-        };
-        blocking(open).await
     }
 
     fn are_checks_behind(&self) -> bool {
@@ -264,14 +204,6 @@ impl TailKeeper {
     }
 }
 
-fn log_stage(lane: LaneId, index: u32, stage: &str) {
+pub(super) fn log_stage(lane: LaneId, index: u32, stage: &str) {
     tracing::debug!(target: "stages", ?lane, index, "{stage}");
-}
-
-fn key_of(lane: &Lane, header: &BatchHeader) -> BatchKey {
-    BatchKey {
-        replica: lane.replica().id,
-        placed: header.lane.place(header.batch),
-        pad: lane.pad().id,
-    }
 }

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
-use crate::masked::PadKey;
+use crate::masked::{BatchKey, PadKey};
 use crate::store::Replica;
 
 /// The owner may hear of a new lane this much sooner than the node does.
@@ -40,6 +40,9 @@ struct Chain {
     headers: Vec<Signed<BatchHeader>>,
     /// For the first so many of them, which are durable.
     commits: Vec<Signed<Committed>>,
+    /// For each of those: whether the node has synced a certificate that it got from the verifiers, or
+    /// why it will not.
+    certified: Vec<Option<Result<(), NodeError>>>,
     /// Why the node takes no more, once that is so.
     ended: Option<NodeError>,
 }
@@ -52,6 +55,14 @@ impl Lane {
 
     pub(super) fn pad(&self) -> PadKey {
         PadKey { id: self.terms.nodes[self.seat].pad, seal: self.terms.seal }
+    }
+
+    pub(super) fn key_of(&self, header: &BatchHeader) -> BatchKey {
+        BatchKey {
+            replica: self.replica().id,
+            placed: header.lane.place(header.batch),
+            pad: self.pad().id,
+        }
     }
 
     pub(super) fn is_used(&self) -> bool {
@@ -89,7 +100,8 @@ impl Lane {
         sign: impl FnOnce(ChainHash) -> Signed<Committed>,
     ) -> Result<(), NodeError> {
         self.until(|chain| chain.commits.len() == index as usize).await?;
-        self.chain.send_modify(|Chain { commits, .. }| {
+        self.chain.send_modify(|Chain { commits, certified, .. }| {
+            certified.push(None);
             commits.push(sign(commits.last().map_or(ChainHash::START, |it| it.statement.hash())));
         });
         Ok(())
@@ -98,6 +110,20 @@ impl Lane {
     pub(super) async fn commit_of(&self, index: u32) -> Result<Signed<Committed>, NodeError> {
         self.until(|chain| chain.commits.len() > index as usize).await?;
         Ok(self.chain.borrow().commits[index as usize].clone())
+    }
+
+    pub(super) fn note_certified(&self, index: u32, outcome: Result<(), NodeError>) {
+        self.chain.send_modify(|chain| chain.certified[index as usize] = Some(outcome));
+    }
+
+    /// A lane's last batch closes it before it has its certificate, so this outlasts the lane's end.
+    pub(super) async fn await_certified(&self, header: &BatchHeader) -> Result<(), NodeError> {
+        let committed = self.commit_of(header.index).await?.statement;
+        (committed.header == header.hash()).then_some(()).ok_or(NodeError::Invalid)?;
+        let outcome = |chain: &Chain| chain.certified[header.index as usize];
+        let mut chain = self.chain.subscribe();
+        let chain = chain.wait_for(|chain| outcome(chain).is_some()).await;
+        outcome(&chain.expect("the lane holds the sender")).expect("it was awaited")
     }
 
     /// The signed batches from `first` to `last`.

@@ -7,6 +7,7 @@
 mod backlog;
 mod certificates;
 mod custody;
+mod first_challenge;
 mod intake;
 mod lanes;
 mod sealing;

@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use proof::CHUNK_BYTES;
+use protocol::calls::lanes::RecallLane;
 use protocol::calls::witness::RecallMark;
 
 use super::*;
@@ -149,6 +150,38 @@ async fn the_evidence_of_a_receipt_outlasts_a_power_cut_right_after_it() {
     let batches = vec![StoredBatch { batch: placed.batch, commitment, is_unopened: false }];
     let list = Action::ListLocked { batches, lock: rig.book().opened[0].lock.clone().into() };
     until(async || rig.has_sent(0, list.clone())).await;
+}
+
+/// Restarts node 0 on what it had synced by now.
+async fn cut_power(rig: &mut Rig, root: &Path) {
+    let image = lock(&WATCH).take().unwrap().images.pop().unwrap();
+    rig.stop_and_wait(0).await;
+    let left = root.with_file_name("cut");
+    image.write_out(root.metadata().unwrap().ino(), &left);
+    move_to(&mut rig.nodes[0].config, &left);
+    rig.restart(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_that_a_node_has_combined_outlasts_a_power_cut_once_it_says_so() {
+    let (mut rig, root) = watched_rig().await;
+    rig.book().locks = true;
+    let masked = rig.mask(0, full_batch(0)).await.unwrap();
+    let (certificate, asked) =
+        (rig.receipt_of(&masked).await.certificate, rig.evidence_of(&masked));
+    assert_eq!(rig.call(&rig.verifier, 0, asked.clone()).await, Err(NodeError::Unauthorised));
+    let mut other = asked.clone();
+    other.header.batch.hash.0[0] ^= 1;
+    assert_eq!(rig.call(&rig.owner, 0, other).await, Err(NodeError::Invalid));
+    rig.book().saved = Some(certificate.statement.clone());
+    rig.call(&rig.owner, 0, asked.clone()).await.unwrap();
+    cut_power(&mut rig, &root).await;
+
+    let recall = RecallLane { lane: owner::lane(0), from_page: 0 };
+    let record = rig.call(&rig.verifier, 0, recall).await;
+    assert_eq!(record.last, Some(certificate));
+    assert_eq!(record.lock, Some(rig.book().opened[0].lock.clone()));
+    assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), asked.marks.0.first());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,15 +68,35 @@ pub struct Open {
 call!(Open, "verifier/open/1" => Result<(), LaneError>,
     CLASS: TrafficClass = TrafficClass::Receipt);
 
+/// Trip 4 as a node makes it for itself. The reply is trip 5: the verifier's share of the batch's
+/// certificate, once all three nodes have passed and the verifier has synced that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OpenAndCertify(pub Open);
+
+call!(OpenAndCertify, "verifier/open-and-certify/1" => Result<Endorsed<Saved>, LaneError>,
+    CLASS: TrafficClass = TrafficClass::Receipt);
+
+/// The owner sends this with trip 1. The reply is trip 6, and says what that of [`KeepReceipt`] does.
+/// It is an error if the node has given up on getting the certificate by itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AwaitEvidence {
+    /// The batch's header.
+    pub header: BatchHeader,
+    /// The owner's marks.
+    pub marks: Marks,
+}
+
+call!(AwaitEvidence, "node/await-evidence/1" => Result<(), NodeError>);
+
 /// The relay brings a node a lock certificate, and takes its answer to the verifiers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ShowLock(pub Certified<Locked>);
 
 call!(ShowLock, "node/show-lock/1" => Result<Open, NodeError>);
 
-/// Trip 6. The reply, which the owner awaits before it acknowledges anything, says that the node has
-/// synced all this and the batch's lock certificate. Any one node can then show that the batch was
-/// saved, whatever the owner and the verifiers forget.
+/// The owner brings a certificate to a node that has not got it from the verifiers. The reply says
+/// that the node has synced all this and the batch's lock certificate. Any one node can then show that
+/// the batch was saved, whatever the owner and the verifiers forget.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct KeepReceipt {
     /// The batch's certificate.

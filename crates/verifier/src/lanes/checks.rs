@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledger::Ledger;
 use proof::{Layout, Tie};
 use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
+use protocol::calls::tails::CertifyBatch;
 use protocol::{
     BatchHeader, Certified, Committed, LaneBatch, LaneTerms, Locked, NetworkKey, PublicKey,
     REPLICAS, Vote,
@@ -72,6 +73,10 @@ pub struct Passed {
 }
 
 impl FirstChallenge {
+    pub(crate) fn batch(&self) -> CertifyBatch {
+        CertifyBatch { sector: self.terms.id.sector, placed: self.terms.id.place(self.batch.batch) }
+    }
+
     /// Checks the openings that the batch's own lock certificate picks.
     pub fn check(
         &self,

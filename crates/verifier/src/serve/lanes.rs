@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
-use protocol::calls::lanes::{Commit, LaneError, Open};
+use protocol::calls::lanes::{Commit, LaneError, Open, OpenAndCertify};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::Endorsed;
 use protocol::threshold::SignatureShare;
-use protocol::{Locked, PublicKey, Saved, SectorId};
+use protocol::{Locked, PublicKey, Saved, SectorId, Statement};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -17,34 +17,29 @@ use tokio::time::sleep;
 use super::ration::Ration;
 use super::{Desk, LONG_POLL};
 use crate::lanes::{Commits, GenuineLock, unclosed};
+use crate::shared::Head;
 use crate::votes;
 
 /// Calls for consecutive batches may overtake each other, so a gap is reported only after this long.
 const REORDERING: Duration = Duration::from_millis(200);
 const MAX_CACHED: usize = 8192;
 
-/// All three nodes ask for one lock share, and show one lock certificate.
+/// A batch's three nodes and its owner ask for the same shares, and show one lock certificate.
 #[derive(Default)]
 pub(super) struct Caches {
-    shares: Cache<Option<SignatureShare>>,
+    shares: Cache<SignatureShare>,
     locks: Cache<Result<GenuineLock, LaneError>>,
 }
 
-type Cache<T> = Mutex<HashMap<Vec<u8>, Arc<OnceCell<T>>>>;
+type Cache<T> = Mutex<HashMap<blake3::Hash, Arc<OnceCell<T>>>>;
 
-async fn cached<T: Clone>(
-    cache: &Cache<T>,
-    key: &impl Serialize,
-    make: impl Future<Output = T>,
-) -> T {
-    let cell = {
-        let mut cells = lock(cache);
-        if cells.len() == MAX_CACHED {
-            cells.clear();
-        }
-        cells.entry(codec::encode(key)).or_default().clone()
-    };
-    cell.get_or_init(|| make).await.clone()
+fn cell<T>(cache: &Cache<T>, key: &impl Serialize) -> Arc<OnceCell<T>> {
+    let key = blake3::hash(&codec::encode(key));
+    let mut cells = lock(cache);
+    if cells.len() == MAX_CACHED {
+        cells.clear();
+    }
+    cells.entry(key).or_default().clone()
 }
 
 pub(super) async fn commit(
@@ -69,13 +64,29 @@ pub(super) async fn commit(
     };
     let (statement, head) =
         desk.wait_in_lane(&ration, lane.sector, locked).await.ok_or(LaneError::Pending)??;
-    let sign = shared.workers.lanes.run(move || head.sign(&statement));
-    let (share, ()) =
-        tokio::join!(cached(&desk.lanes.shares, &statement, sign), shared.lanes.synced());
-    Ok(Endorsed { statement, share: share.ok_or(LaneError::Abstains)? })
+    desk.endorse_once_synced(&ration, head, statement).await.ok_or(LaneError::Abstains)
+}
+
+pub(super) async fn open_and_certify(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    OpenAndCertify(call): OpenAndCertify,
+) -> Result<Endorsed<Saved>, LaneError> {
+    let asked = count_openings(&desk, caller, call).await?;
+    let outcome = certify_batch(desk, caller, asked).await.ok_or(LaneError::Pending)?;
+    outcome.map_err(|_| LaneError::Frozen)
 }
 
 pub(super) async fn open(desk: Arc<Desk>, caller: PublicKey, call: Open) -> Result<(), LaneError> {
+    count_openings(&desk, caller, call).await.map(drop)
+}
+
+/// Returns the batch that they are for.
+async fn count_openings(
+    desk: &Desk,
+    caller: PublicKey,
+    call: Open,
+) -> Result<CertifyBatch, LaneError> {
     let (arrived, shared, ration) = (Instant::now(), &desk.shared, desk.ration(caller));
     let (network, certificate) = (shared.network.genesis().key, call.lock.clone());
     let locked = certificate.statement;
@@ -84,10 +95,11 @@ pub(super) async fn open(desk: Arc<Desk>, caller: PublicKey, call: Open) -> Resu
         .wait_in_lane(&ration, locked.lane.sector, challenge)
         .await
         .ok_or(LaneError::Pending)??;
+    let asked = challenge.batch();
     // The turn comes first, or a caller with a long queue would hold up the others at the cache.
     let _turn = ration.working.acquire().await;
     let check = shared.workers.lanes.run(move || GenuineLock::check(&network, certificate));
-    let genuine = cached(&desk.lanes.locks, &call.lock, check).await?;
+    let genuine = cell(&desk.lanes.locks, &call.lock).get_or_init(|| check).await.clone()?;
     let check = move || {
         let passed = challenge.check(&network, genuine, &call);
         passed.map_err(|why| (why, challenge.accusation(&network, &caller, &call).map(Box::new)))
@@ -104,7 +116,7 @@ pub(super) async fn open(desk: Arc<Desk>, caller: PublicKey, call: Open) -> Resu
     if counted.ok_or(LaneError::Pending)?.0? {
         shared.lanes.vote_soon();
     }
-    Ok(())
+    Ok(asked)
 }
 
 pub(super) async fn certify_batch(
@@ -125,9 +137,7 @@ pub(super) async fn certify_batch(
         (Ok(saved), head) => (saved, head),
         (Err(reason), _) => return Some(Err(reason)),
     };
-    let sign = move || Some(Endorsed { share: head.sign(&statement)?, statement });
-    let (endorsed, ()) = tokio::join!(desk.work_in_lane(&ration, sign), shared.lanes.synced());
-    endorsed.map(Ok)
+    desk.endorse_once_synced(&ration, head, statement).await.map(Ok)
 }
 
 fn unless_pending<T>(outcome: Result<T, LaneError>) -> Option<Result<T, LaneError>> {
@@ -159,6 +169,24 @@ impl Desk {
             }
         }
         None
+    }
+
+    async fn endorse_once_synced<T: Statement + Clone + Send + 'static>(
+        &self,
+        ration: &Ration,
+        head: Arc<Head>,
+        statement: T,
+    ) -> Option<Endorsed<T>> {
+        // Each committee has other shares of the key.
+        let key = (head.ledger.committee().epoch, T::KIND, &statement);
+        let (share, to_sign) = (cell(&self.lanes.shares, &key), statement.clone());
+        let sign = async {
+            let _turn = ration.working.acquire().await;
+            let sign = || self.shared.workers.lanes.run(move || head.sign(&to_sign).ok_or(()));
+            share.get_or_try_init(sign).await.ok().copied()
+        };
+        let (share, ()) = tokio::join!(sign, self.shared.lanes.synced());
+        Some(Endorsed { statement, share: share? })
     }
 
     async fn work_in_lane<T: Send + 'static>(

@@ -109,6 +109,7 @@ pub(crate) fn router(
         .route(certify)
         .route(lanes::commit)
         .route(lanes::open)
+        .route(lanes::open_and_certify)
         .route(lanes::certify_batch)
         .route(certify_committee)
         .route(certify_fates)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use daemon::lock;
 use net::Router;
 use proof::{Batch, Commitment, DataRoot};
-use protocol::calls::lanes::{Commit, LaneError, Open, SignedBatch};
+use protocol::calls::lanes::{Commit, LaneError, Open, OpenAndCertify, SignedBatch};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::Endorsed;
 use protocol::threshold::SignatureShare;
@@ -47,6 +47,10 @@ pub(super) fn routes(router: Router<Shared>) -> Router<Shared> {
             until(&plot, |plot| plot.lock_share(last)).await
         })
         .route::<Open>(|_, _, _| async { Ok(()) })
+        .route::<OpenAndCertify>(|plot: Shared, _, OpenAndCertify(open)| async move {
+            let share = until(&plot, |plot| plot.receipt_share(plot.batch_of(&open)?)).await;
+            share.map_err(|_| LaneError::Frozen)
+        })
         .route::<CertifyBatch>(|plot: Shared, _, asked| async move {
             Some(until(&plot, |plot| plot.receipt_share(asked)).await)
         })
@@ -84,6 +88,14 @@ impl Plot {
             commitments: heard.all_commits()?.map(|it| it.hash()),
         };
         self.endorse(terms.locked(chain)).map(Ok)
+    }
+
+    fn batch_of(&self, open: &Open) -> Option<CertifyBatch> {
+        let Locked { lane, chain, .. } = open.lock.statement;
+        let is_opened =
+            |Heard { header, .. }: &Heard| header.lane == lane && header.hash() == chain.headers;
+        let (&(sector, placed), _) = self.lanes.heard.iter().find(|(_, it)| is_opened(it))?;
+        Some(CertifyBatch { sector, placed })
     }
 
     fn receipt_share(&self, asked: CertifyBatch) -> Option<Result<Endorsed<Saved>, Uncertified>> {

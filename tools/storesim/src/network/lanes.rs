@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use ledger::Ledger;
 use proof::Commitment;
+use protocol::calls::node::NodeError;
 use protocol::calls::tails::CertifyBatch;
 use protocol::{
     BatchHeader, Certified, Chain, LaneBatch, LaneId, LaneTerms, LockedBatches, PublicKey,
@@ -83,6 +84,18 @@ impl Lanes {
         let lane = self.all.get(&LaneId { sector, segment: placed.segment })?;
         let index = lane.locked.iter().position(|it| it.batch == placed.batch)?;
         (lane.proofs[index] == Proof::Verifiers).then(|| lane.terms.saved(&lane.locked[index]))
+    }
+
+    /// What a node says of a batch's evidence, once it knows.
+    pub(super) fn evidence(
+        &self,
+        ledger: &Ledger,
+        BatchHeader { lane, batch, .. }: BatchHeader,
+    ) -> Option<Result<(), NodeError>> {
+        match self.saved(&CertifyBatch { sector: lane.sector, placed: lane.place(batch) }) {
+            Some(_) => Some(Ok(())),
+            None => ledger.lane(lane).is_none().then_some(Err(NodeError::NotFound)),
+        }
     }
 
     pub(super) fn certified(&self, id: LaneId) -> Vec<Certified<Saved>> {

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use ledger::{Answers, Ledger};
 use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, SealedRoot};
-use protocol::calls::lanes::{EndOfLane, ExpectLane, KeepReceipt, LaneEnd, MaskBatch};
+use protocol::calls::lanes::{
+    AwaitEvidence, EndOfLane, ExpectLane, KeepReceipt, LaneEnd, MaskBatch,
+};
 use protocol::calls::node::{Chunks, ListHeldRoots, ListRoots, NodeError, Read, Roots};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{
@@ -90,6 +92,7 @@ impl Nodes {
         let free = || vec![(ledger.profile().seal, free_pads(ledger, &key).len() as u32)];
         (request.serve(|FreePadsBySeal| free()))
             .or_else(|| request.serve(|_: ExpectLane| Ok(())))
+            .or_else(|| request.hold(|call: AwaitEvidence| lanes.evidence(ledger, call.header)))
             .or_else(|| request.serve(|_: KeepReceipt| Ok(())))
             .or_else(|| request.serve(|_: SealSoon| Ok(())))
             .or_else(|| request.serve(|call| self.mask(ledger, lanes, &key, call)))
