@@ -7,7 +7,9 @@ use std::time::SystemTime;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
-use protocol::calls::lanes::{Commit, EndOfLane, LaneEnd, LaneError, Open, StrandedAt, TermsOf};
+use protocol::calls::lanes::{
+    Commit, EndOfLane, LaneEnd, LaneError, Open, OpenAndCertify, StrandedAt, TermsOf,
+};
 use protocol::calls::question::*;
 use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf,
@@ -73,14 +75,13 @@ pub(crate) fn router(
         Ok(())
     });
     let (lock_share, saved_share) = (share.clone(), share.clone());
+    let saved = move |book: &Book| {
+        let statement = book.saved.clone()?;
+        Some(Endorsed { share: SignatureShare::new(&statement, &network, &saved_share), statement })
+    };
+    let certify = saved.clone();
     let router = router.route::<CertifyBatch>(move |book: Shared, _, _| {
-        let endorse = |statement| {
-            Ok(Endorsed {
-                share: SignatureShare::new(&statement, &network, &saved_share),
-                statement,
-            })
-        };
-        std::future::ready(lock(&book).saved.clone().map(endorse))
+        std::future::ready(certify(&lock(&book)).map(Ok))
     });
     let router = router.route::<CertifyFates>(move |book: Shared, _, call: CertifyFates| {
         let statement = lock(&book).fates_for(call);
@@ -95,9 +96,10 @@ pub(crate) fn router(
         std::future::ready(lock(&book).locked(&commit).map(endorse))
     });
     let router = router.route::<ReadClock>(|_, _, _| async { Some(SystemTime::now().into()) });
-    let router = router.route::<Open>(|book: Shared, _, open| async move {
-        lock(&book).opened.push(open);
-        Ok(())
+    let router = router.route::<OpenAndCertify>(move |book: Shared, _, OpenAndCertify(open)| {
+        let mut book = lock(&book);
+        book.opened.push(open);
+        std::future::ready(saved(&book).ok_or(LaneError::Pending))
     });
     let router = answer(router, |book, TermsOf(id)| Some(book.lanes.get(&id).cloned()));
     let router = answer(router, |book, StrandedAt(_)| Some(book.is_stranded.then_some(0)));
