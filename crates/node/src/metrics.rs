@@ -51,6 +51,8 @@ pub struct Metrics {
     pub(crate) seals: seal_queue::Metrics,
     segments: Family<Labels, Gauge>,
     pads: Family<Labels, Gauge>,
+    pads_ready: Gauge,
+    pads_wanted: Gauge,
     pad_ration: Gauge,
     tail_segments: Family<Labels, Gauge>,
     masked_bytes: Gauge,
@@ -94,6 +96,8 @@ impl Metrics {
                 Family::default(),
             ),
             pads: registered(to, "pads", "Pads, by state", Family::default()),
+            pads_ready: registered(to, "pads_ready", "Checked pads, lent or not", Gauge::default()),
+            pads_wanted: registered(to, "pads_wanted", "The stock to make", Gauge::default()),
             pad_ration: registered(
                 to,
                 "pad_ration",
@@ -181,6 +185,11 @@ impl Metrics {
         }
         self.pad_ration.set(tails.pad_ration.into());
         self.masked_bytes.set(tails.masked_bytes as i64);
+    }
+
+    pub(crate) fn stock(&self, ready_pads: usize, wanted_pads: usize) {
+        self.pads_ready.set(ready_pads as i64);
+        self.pads_wanted.set(wanted_pads as i64);
     }
 
     pub(crate) fn space(&self, space: Space) {

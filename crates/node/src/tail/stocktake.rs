@@ -5,17 +5,17 @@ use std::collections::{HashMap, HashSet};
 use proof::DataRoot;
 use protocol::{PadId, PadInfo, PadState};
 
+use crate::Cores;
 use crate::masked::PadKey;
 
 /// How many pads a node starts with, unless that is more than twice its ration. A small ration needs
 /// the surplus, because a pad stays lent while its segment is being sealed and checked.
 const FIRST_PADS: usize = 8;
-/// Its other cores begin up to this many at the same time. Their batches are full and end later, so
-/// a new node is ready as soon as if it made only the first few.
-const MOST_EXTRA_FIRST_PADS: usize = 32;
-/// A node makes this many pads without waiting for a shortage. By the time they run short its cores
-/// are sealing uploads, and a large file would have to wait minutes for more.
-const ADVANCE_PADS: usize = 48;
+/// Pads are made without waiting for a shortage, because by then the cores are sealing uploads. A
+/// busy core holds those of the batch that it seals, and those of the next.
+const PADS_PER_CORE: f64 = 32.0;
+/// This many more are for the segments that are being filled or checked.
+const PADS_BESIDE_THE_CORES: usize = 16;
 /// The stock is not urgent until uploads take pads, so each that they hold brings so many forward.
 const STOCK_PER_USED_PAD: usize = 4;
 /// Pads are short when fewer than this many are not lent.
@@ -60,8 +60,11 @@ pub(super) struct Stocktake {
     pub(super) ration: usize,
     /// How many more pads the disk has room for.
     pub(super) room: usize,
-    /// How many segments the node's whole cores, except for one, can seal at once.
-    pub(super) other_lanes: usize,
+    pub(super) cores: Cores,
+    /// The most pads that have been lent at once since the node started.
+    pub(super) most_lent: usize,
+    /// Whether the node has no batch of seals under way, and has lately taken no upload.
+    pub(super) is_idle: bool,
     /// Whether a pad is made so soon that no upload would notice the wait, and a stock is wasted room.
     pub(super) is_seal_quick: bool,
     /// How many segments an idle thread lacks for a full batch.
@@ -139,20 +142,48 @@ impl Stocktake {
         unlisted.into_iter().filter_map(chore).collect()
     }
 
+    /// How many pads verifiers have checked and the node can use.
+    pub(super) fn ready(&self) -> usize {
+        let is_ready = |pad: &&PadInfo| {
+            pad.state != PadState::Unchecked && self.sound.contains_key(&(*pad).into())
+        };
+        self.ledger.iter().flat_map(|(listed, _)| listed).filter(is_ready).count()
+    }
+
+    /// How many pads the node will have if it is left idle.
+    pub(super) fn wanted(&self) -> usize {
+        self.stock().min(self.useful()).min(self.limit).min(self.held.len() + self.room)
+    }
+
+    /// What keeps the cores busy, or what would have avoided every shortage so far if that is more.
     fn stock(&self) -> usize {
-        if self.is_seal_quick { FIRST_PADS } else { ADVANCE_PADS }
+        let needed = self.most_lent + self.most_lent / (SHORTAGE_PARTS - 1);
+        self.stock_for_cores().max(if self.is_seal_quick { 0 } else { needed })
     }
 
+    fn stock_for_cores(&self) -> usize {
+        let for_cores = (PADS_PER_CORE * self.cores.get().max(1.0)) as usize;
+        if self.is_seal_quick { FIRST_PADS } else { for_cores + PADS_BESIDE_THE_CORES }
+    }
+
+    /// The batches of the other cores are full and end later, so a new node is ready as soon as if it
+    /// made only the first few.
     fn first_pads(&self) -> usize {
-        let extra = self.other_lanes.min(MOST_EXTRA_FIRST_PADS);
-        (FIRST_PADS + extra).min(self.stock()).min(2 * self.ration)
+        let other_lanes = (self.cores.get() as usize).saturating_sub(1) * self.batch_lanes;
+        (FIRST_PADS + other_lanes).min(self.stock_for_cores()).min(2 * self.ration)
     }
 
-    /// Pads compete with receipts for the disk, the uplink and the verifiers, so the stock is made a
-    /// batch at a time.
-    fn stock_by_now(&self) -> usize {
+    fn useful(&self) -> usize {
+        self.ration.max(self.first_pads()) + self.retired
+    }
+
+    /// Pads compete with receipts for the disk, the uplink and the verifiers. So an idle node begins
+    /// only one batch for each thread, and any other makes its stock slowly.
+    fn stock_by_now(&self, current: usize) -> usize {
         let due = self.stock_due + STOCK_PER_USED_PAD * self.in_use.len();
-        self.stock().min(self.first_pads() + due - due % self.batch_lanes)
+        let paced = self.stock_for_cores().min(self.first_pads() + due - due % self.batch_lanes);
+        let at_once = if self.is_idle { self.cores.threads() * self.batch_lanes } else { 0 };
+        paced.max(self.stock().min(current + at_once))
     }
 
     /// A few at first, and then a stock. If those run short, more are made only in lanes that would be
@@ -167,15 +198,14 @@ impl Stocktake {
             listed.iter().filter(|it| it.seal == *seal && it.state == PadState::Lent).count();
         let wanted = match current {
             0 => self.first_pads(),
-            _ if current < self.stock_by_now() => self.stock_by_now() - current,
+            _ if current < self.stock_by_now(current) => self.stock_by_now(current) - current,
             _ if current - lent < FEWEST_SPARE.max(current / SHORTAGE_PARTS + 1) => {
                 self.spare_lanes
             }
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
-        let useful = self.ration.max(self.first_pads()) + self.retired;
-        let allowed = useful.min(self.limit.saturating_sub(outdated)).saturating_sub(current);
+        let allowed = self.useful().min(self.limit.saturating_sub(outdated)).saturating_sub(current);
         let taken: HashSet<_> = all.iter().chain(&self.in_use).map(|key| key.id).collect();
         let ids = (0..).map(PadId).filter(|id| !taken.contains(id));
         let count = wanted.min(allowed).min(self.room);
@@ -195,6 +225,10 @@ mod tests {
         PadKey { id: PadId(id), seal: OLD }
     }
 
+    fn cores(count: f64) -> Cores {
+        count.try_into().unwrap()
+    }
+
     /// A node with so many sound pads on the ledger, of which the first few are lent.
     fn with_pads(pads: u32, lent: u32) -> Stocktake {
         let state = |id| if id < lent { PadState::Lent } else { PadState::Free };
@@ -211,11 +245,13 @@ mod tests {
             retired: 0,
             ration: 64,
             room: 64,
-            other_lanes: 0,
+            cores: cores(1.0),
+            most_lent: lent as usize,
+            is_idle: false,
             is_seal_quick: false,
             spare_lanes: 5,
             batch_lanes: 16,
-            stock_due: ADVANCE_PADS,
+            stock_due: 48,
         }
     }
 
@@ -228,8 +264,35 @@ mod tests {
         let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
         assert_eq!([(0, 0), (8, 0), (48, 31), (48, 32)].map(made), [8, 40, 0, 5]);
         assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
-        let first = |other_lanes| count(&Stocktake { other_lanes, ..with_pads(0, 0) }, Chore::Seal);
-        assert_eq!([16, 32, 48].map(first), [24, 40, 40]);
+        let first = |it| count(&Stocktake { cores: cores(it), ..with_pads(0, 0) }, Chore::Seal);
+        assert_eq!([2.0, 3.0, 4.0].map(first), [24, 40, 56]);
+    }
+
+    /// The pads that each round of seals begins, on a node that nothing else bounds.
+    fn rounds(mut pads: u32, change: impl Fn(Stocktake) -> Stocktake) -> Vec<usize> {
+        let next = || {
+            let free = Stocktake { limit: 256, ration: 256, stock_due: 0, ..with_pads(pads, 0) };
+            let stocktake = change(free);
+            let begun = count(&stocktake, Chore::Seal);
+            assert!(!stocktake.is_idle || (begun > 0) == (stocktake.ready() < stocktake.wanted()));
+            pads += begun as u32;
+            (begun > 0).then_some(begun)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn an_idle_node_makes_a_stock_for_its_cores_on_all_of_them() {
+        let idle = |count| rounds(0, |it| Stocktake { cores: cores(count), is_idle: true, ..it });
+        assert_eq!(idle(0.5), [8, 16, 16, 8]);
+        assert_eq!(idle(2.0), [24, 32, 24]);
+        assert_eq!(idle(4.0), [56, 64, 24]);
+    }
+
+    #[test]
+    fn the_pads_that_a_surge_lacked_are_made_once_the_node_is_idle() {
+        let after = |is_idle| rounds(48, |it| Stocktake { most_lent: 48, is_idle, ..it });
+        assert_eq!([true, false].map(after), [vec![16, 8], vec![]]);
     }
 
     #[test]
@@ -243,7 +306,8 @@ mod tests {
     fn no_stock_is_made_of_pads_that_are_quick_to_make() {
         let quick = |(pads, lent)| Stocktake {
             is_seal_quick: true,
-            other_lanes: 48,
+            cores: cores(4.0),
+            is_idle: true,
             ..with_pads(pads, lent)
         };
         assert_eq!([(0, 0), (8, 4), (8, 5)].map(|it| count(&quick(it), Chore::Seal)), [8, 0, 5]);

@@ -8,7 +8,7 @@ use daemon::{blocking, lock};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use proof::PAGE_BYTES;
-use protocol::{Action, Stage};
+use protocol::{Action, PadState, Stage};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -32,8 +32,18 @@ const FILLING_SLOTS: u32 = 3;
 const DISK_PARTS: u64 = 4;
 /// A batch of pads that each take longer than this would add a second or more to a receipt.
 const QUICK_SEAL: Duration = Duration::from_millis(500);
-/// One more pad of the stock falls due in so many slots.
+/// On a busy node, one more pad of the stock falls due in so many slots.
 const STOCKING_SLOTS: u32 = 2;
+/// A node is busy for this long after it has taken a batch.
+const BUSY_SLOTS: u32 = 2;
+
+/// What a node has seen of the demand for its pads.
+#[derive(Default)]
+struct Demand {
+    most_lent: usize,
+    masked_bytes: u64,
+    last_batch: Option<Instant>,
+}
 
 impl TailKeeper {
     pub(super) async fn supply_pads(self: Arc<Self>) {
@@ -43,13 +53,17 @@ impl TailKeeper {
         let mut seal = self.current_seal();
         let mut seal_since = Instant::now();
         let mut short_since = None;
+        let mut demand = Demand::default();
         // Nodes that start together must not all bring the verifiers their batches together.
         let head_start = rand::random_range(0..seal::lanes());
         loop {
             if std::mem::replace(&mut seal, self.current_seal()) != seal {
                 seal_since = Instant::now();
             }
-            let stocktake = self.stocktake(under_way.clone(), seal, seal_since, head_start).await;
+            self.note_demand(&mut demand);
+            let stocktake =
+                self.stocktake(under_way.clone(), seal, seal_since, head_start, &demand).await;
+            self.metrics.stock(stocktake.ready(), stocktake.wanted());
             for (key, chore) in stocktake.chores() {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
@@ -73,6 +87,16 @@ impl TailKeeper {
                 () = self.measured.notified() => {}
                 () = sleep(self.profile().slot()) => {}
             }
+        }
+    }
+
+    fn note_demand(&self, demand: &mut Demand) {
+        let listing = self.listing().unwrap_or_default();
+        let lent = listing.pads.iter().filter(|pad| pad.state == PadState::Lent).count();
+        demand.most_lent = demand.most_lent.max(lent);
+        let masked_bytes = self.masked.batches.size_bytes();
+        if std::mem::replace(&mut demand.masked_bytes, masked_bytes) < masked_bytes {
+            demand.last_batch = Some(Instant::now());
         }
     }
 
@@ -119,6 +143,7 @@ impl TailKeeper {
         seal: seal::Params,
         seal_since: Instant,
         head_start: usize,
+        demand: &Demand,
     ) -> Stocktake {
         let store = self.store.clone();
         let space = blocking(move || store.first_space()).await;
@@ -130,6 +155,9 @@ impl TailKeeper {
             let plan = self.queue.plan();
             (plan.idle_ration(&seal, self.pad_limit), plan.cpu_time(&seal, 1), plan.spare_lanes())
         };
+        let is_taking_batches =
+            demand.last_batch.is_some_and(|it| it.elapsed() < self.profile().slot() * BUSY_SLOTS);
+        let is_idle = !is_taking_batches && self.queue.plan().is_idle();
         Stocktake {
             ledger: self
                 .listing()
@@ -145,7 +173,9 @@ impl TailKeeper {
             retired: self.listing().map_or(0, |it| it.segments.len() - self.seated(&it).count()),
             ration,
             room: (room_segments / SEGMENTS_PER_PAD) as usize,
-            other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
+            cores: self.queue.cores(),
+            most_lent: demand.most_lent,
+            is_idle,
             is_seal_quick: seal_time < self.profile().slot().min(QUICK_SEAL),
             spare_lanes,
             batch_lanes: seal::lanes(),
