@@ -93,7 +93,7 @@ pub enum Stage {
     Complete(DataRoot),
     /// Its seal is committed, and has yet to pass its check.
     Committed,
-    /// Its seal has passed. Rounds that are still open may challenge the masked pages.
+    /// Its seal has passed, and its pad may be lent again. Open rounds may challenge the masked pages.
     Sealed,
     /// Its lane is open or frozen, and the ledger knows of no batch in it. The node may hold some.
     Unused,

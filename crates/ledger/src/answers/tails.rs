@@ -131,6 +131,8 @@ impl Ledger {
             };
             tails.pads.push(PadInfo { id, seal: pad.seal, root: pad.root, state });
         }
+        let sealed = self.drawn_after_their_loans(node);
+        tails.segments.extend(sealed.map(|(it, segment, pad)| self.tail_segment(it, segment, pad)));
         tails.segments.sort_unstable_by_key(|listed| (listed.replica, listed.segment));
     }
 }

@@ -89,9 +89,18 @@ impl Ledger {
             assert!(earlier.is_none(), "pad {pad} of node {node} is lent twice");
         };
         for (sector, tail) in self.tables.tails.iter() {
-            for (&number, ReplicaTail { node, masked, .. }) in &tail.replicas {
+            for (&number, ReplicaTail { node, masked, sealed, .. }) in &tail.replicas {
                 for (&segment, masked) in masked {
-                    need(*node, masked.pad, ReplicaId { sector, number }, segment);
+                    let replica = ReplicaId { sector, number };
+                    let usage = self.pad(*node, masked.pad).map(|pad| pad.usage);
+                    let may_return = self.has_rules_12() && (segment as usize) < sealed.len();
+                    if !may_return || usage == Some(PadUsage::Lent { replica, segment }) {
+                        need(*node, masked.pad, replica, segment);
+                    }
+                    let is_drawn =
+                        self.tables.fresh.contains(FreshKey::masked(*node, replica, segment));
+                    let is_checked = usage.is_some_and(|it| it != PadUsage::Unchecked);
+                    assert!(is_checked || !is_drawn, "{replica} is drawn without its pad");
                 }
             }
         }

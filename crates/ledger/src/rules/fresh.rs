@@ -11,7 +11,7 @@ use protocol::calls::node::Target;
 use protocol::{NodeId, PadId, PlacedBatch, ReplicaId, RoundId};
 
 use crate::Ledger;
-use crate::state::{BatchKey, Fresh, FreshBytes, FreshKey};
+use crate::state::{BatchKey, Fresh, FreshBytes, FreshKey, PadUsage};
 
 /// A node short of one fresh segment escapes a window of this many draws with probability e^-20.
 const DRAWS_PER_FRESH_SEGMENT: u64 = 20;
@@ -74,10 +74,32 @@ impl Ledger {
         self.tables.fresh.insert(key, Fresh { from: self.head.next_round, until: None, bytes });
     }
 
+    /// The segment now rests on its seal, so its pad may mask another. The open rounds still draw its
+    /// masked pages, because their targets must not change.
     pub(super) fn stop_drawing_masked(&mut self, node: NodeId, replica: ReplicaId, segment: u32) {
         if let Some(entry) = self.tables.fresh.get_mut(FreshKey::masked(node, replica, segment)) {
             entry.until = Some(self.head.next_round);
+            if let FreshBytes::Masked(pad) = entry.bytes
+                && self.has_rules_12()
+            {
+                self.return_pad(node, pad, replica, segment);
+            }
         }
+    }
+
+    /// A node's sealed segments that have returned their pads, and that open rounds may draw masked.
+    pub(crate) fn drawn_after_their_loans(
+        &self,
+        node: NodeId,
+    ) -> impl Iterator<Item = (ReplicaId, u32, PadId)> {
+        self.fresh_from(node, ReplicaId::FIRST).filter_map(move |(key, entry)| {
+            let (FreshBytes::Masked(pad), Some(_)) = (entry.bytes, entry.until) else {
+                return None;
+            };
+            let FreshKey { replica, first_segment: segment, .. } = key;
+            let has_returned = self.pad(node, pad)?.usage != PadUsage::Lent { replica, segment };
+            has_returned.then_some((replica, segment, pad))
+        })
     }
 
     /// A replica that loses its seat is drawn until the window closes, like those in the roster.
@@ -93,6 +115,8 @@ impl Ledger {
         for (key, entry) in std::mem::take(&mut self.tables.fresh).iter() {
             if key.is_masked && entry.until.is_none() && !departed.contains(key.replica) {
                 self.tables.fresh.insert(key, *entry);
+            } else if key.is_masked && self.has_rules_12() {
+                self.change_pool(key.node);
             }
         }
     }

@@ -51,6 +51,19 @@ impl Ledger {
         }
     }
 
+    /// Ends a segment's loan of a pad, unless that has ended already and another may have begun.
+    pub(super) fn return_pad(&mut self, node: NodeId, id: PadId, replica: ReplicaId, segment: u32) {
+        let pad = self.change_pool(node).pads.get_mut(&id);
+        if let Some(pad) = pad.filter(|it| it.usage == PadUsage::Lent { replica, segment }) {
+            pad.usage = PadUsage::Free;
+        }
+    }
+
+    /// Whether a round may need the pad's root.
+    fn is_pad_needed(&self, node: NodeId, id: PadId, pad: &Pad) -> bool {
+        pad.is_lent() || self.drawn_after_their_loans(node).any(|(.., drawn)| drawn == id)
+    }
+
     /// Offering a pad again changes nothing, so a node may repeat itself after a restart.
     pub(super) fn offer_pad(
         &mut self,
@@ -117,13 +130,13 @@ impl Ledger {
     ) -> Result<NodeId, Rejection> {
         let node = self.as_node(author)?;
         let pad = self.pad(node, id).ok_or(Rejection::NotFound)?;
-        require(!pad.is_lent(), Rejection::PadUnavailable)?;
+        require(!self.is_pad_needed(node, id, pad), Rejection::PadUnavailable)?;
         Ok(node)
     }
 
     /// Forgets the pads of a node that has left, except those that mask a retired copy.
     pub(super) fn remove_unlent_pads(&mut self, node: NodeId) {
-        let unlent = self.pads_of(node).filter(|(_, pad)| !pad.is_lent());
+        let unlent = self.pads_of(node).filter(|&(id, pad)| !self.is_pad_needed(node, id, pad));
         for id in unlent.map(|(id, _)| id).collect::<Vec<_>>() {
             self.remove_pad(node, id);
         }

@@ -12,7 +12,7 @@ use protocol::{LaneBatch, LaneId, PadId, REPLICAS, ReplicaId, RoundId, SectorId,
 
 use crate::Ledger;
 use crate::state::{
-    BatchKey, FreshKey, MaskedSegment, PadUsage, ReplicaTail, SavedBatch, Sector, SlotCount, Tail,
+    BatchKey, FreshKey, MaskedSegment, ReplicaTail, SavedBatch, Sector, SlotCount, Tail,
 };
 
 impl Ledger {
@@ -187,8 +187,9 @@ impl Ledger {
         }
     }
 
-    /// Frees the pads of the segments that this replica has sealed, or of all of them if it has been
-    /// released. A segment that an open round may name waits for a later review.
+    /// Lets a node drop the masked copies that this replica has sealed, or all of them if it has been
+    /// released, and frees any pads that they still have. A segment that an open round may name waits
+    /// for a later review.
     fn release_masked(&mut self, replica: ReplicaId, oldest_slot: RoundId) {
         let id = replica.sector;
         let tail = &self.tables.tails[id].replicas[&replica.number];
@@ -203,7 +204,7 @@ impl Ledger {
             }
             self.tables.fresh.remove(key);
             self.replica_tail_mut(replica).masked.remove(&segment);
-            self.set_pad_usage(node, pad, PadUsage::Free);
+            self.return_pad(node, pad, replica, segment);
 
             let tail = &self.tables.tails[id];
             let first_masked =
@@ -239,9 +240,9 @@ impl Ledger {
     pub(super) fn end_tail(&mut self, id: SectorId) {
         self.forget_batches(id, u32::MAX);
         let Some(tail) = self.tables.tails.remove(id) else { return };
-        for replica in tail.replicas.values() {
-            for segment in replica.masked.values() {
-                self.set_pad_usage(replica.node, segment.pad, PadUsage::Free);
+        for (&number, copy) in &tail.replicas {
+            for (&segment, masked) in &copy.masked {
+                self.return_pad(copy.node, masked.pad, ReplicaId { sector: id, number }, segment);
             }
         }
     }

@@ -32,6 +32,32 @@ fn a_lane_is_lent_only_pads_that_are_checked_and_free() {
 }
 
 #[test]
+fn a_pad_is_lent_again_once_its_segment_is_sealed_and_stays_while_open_slots_draw_that_masked() {
+    let mut world = World::on(Profile { max_pads: 1, ..profile() }, 3, 3);
+    (0..3).for_each(|node| world.add_pads(node, 0..1));
+    let sector = world.open();
+    world.commit_segments(sector, 1);
+    world.slots(profile().slots_ahead());
+    world.rejects(&payer(), world.opening_lane(sector), Rejection::PadUnavailable);
+    world.pass_seal_checks();
+    assert_eq!((world.free_pads(0), world.stages(0)), (vec![PadId(0)], vec![Stage::Sealed]));
+    world.rejects(&key("node", 0), Action::WithdrawPad(PadId(0)), Rejection::PadUnavailable);
+
+    world.save_segment(sector);
+    let mut draws_of_the_first = 0;
+    while world.stages(0).contains(&Stage::Sealed) {
+        let summons = world.summonses(world.next_slot()).swap_remove(0);
+        let masked = summons.challenge.targets.iter().filter_map(|it| it.masked);
+        assert_eq!(summons.ties.len(), masked.clone().count());
+        draws_of_the_first += masked.filter(|it| it.placed.segment == 0).count();
+        world.slots(1);
+    }
+    assert!(draws_of_the_first > 0);
+    assert_eq!(world.free_pads(0), [], "the end of the first segment took the second's pad");
+    world.assert_no_faults_but(&[]);
+}
+
+#[test]
 fn a_pad_with_a_false_label_is_dropped_and_costs_collateral() {
     let mut world = World::on(profile(), 3, 3);
     world.must(&key("node", 0), world.offering(0, 0));

@@ -123,9 +123,10 @@ impl TailKeeper {
     fn is_short_of_pads(&self) -> bool {
         let is_idle = self.queue.plan().is_idle();
         let Some(listing) = self.listing().filter(|_| is_idle) else { return false };
-        let usable = self.seated(&listing).count() + self.free_pads() as usize;
+        let lent = self.seated(&listing).filter(|it| it.stage != Stage::Sealed).count();
+        let usable = lent + self.free_pads() as usize;
         let unsealed = self.unsealed(&listing);
-        unsealed > 0 && usable - unsealed <= usable / SHORTAGE_PARTS
+        unsealed > 0 && usable.saturating_sub(unsealed) <= usable / SHORTAGE_PARTS
     }
 
     /// Under load a segment is full within moments, and would cost a whole batch if it missed this one.
