@@ -18,7 +18,7 @@ use protocol::calls::{
     directory::*, faults::*, lanes::*, node::*, question::*, release::*, report::*, tails::*,
     traffic::*, verifier::*, witness::*,
 };
-use verifier::inspect::{Decode, Hail};
+use verifier::inspect::{Decode, DecodePad, Hail};
 use verifier::lanes::Commits;
 use verifier::resume::NotRestored;
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
@@ -55,6 +55,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ReadClock>,
     call::<GetRelease>,
     call::<Decode>,
+    call::<DecodePad>,
     call::<Hail>,
     call::<GetVitals>,
     call::<GetTraffic>,
@@ -107,6 +108,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<StrandedAt>,
     call::<SealSoon>,
     call::<FetchPad>,
+    call::<FetchPadOnBehalf>,
     certify_batch,
     question::<TailsOf>,
     question::<BatchesOf>,

@@ -57,6 +57,22 @@ async fn decoders_check_background_seals_and_when_they_hang_or_die_their_verifie
 }
 
 #[tokio::test]
+async fn decoders_check_the_pads_of_a_new_node() {
+    let rig = three_nodes().start().await;
+    let (_decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());
+    wait_until_up(&verifiers, 4.0).await;
+    let node = rig.add_node("new").await;
+    wait_for("its stock", async || {
+        let wanted = node.metric("node_pads_wanted").await;
+        wanted > 0.0 && node.metric("node_pads_ready").await >= wanted
+    })
+    .await;
+    let by_decoders =
+        total(&verifiers, "verifier_decoded_total{reason=\"pad_by_a_decoder\"}").await;
+    assert!(by_decoders >= 2.0 * node.metric("node_pads_wanted").await);
+}
+
+#[tokio::test]
 async fn a_false_background_seal_is_not_accepted_through_decoders() {
     let rig = three_nodes().start().await;
     let (decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());

@@ -13,7 +13,7 @@ use fair::Turns;
 use net::Principal;
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, SealedRoot};
 use protocol::calls::node::{
-    Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
+    Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots, Warrant,
 };
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{BatchList, ListBatches};
@@ -376,14 +376,24 @@ impl Node {
         from: IpAddr,
         FetchOnBehalf(signed): FetchOnBehalf,
     ) -> Result<Bytes, NodeError> {
-        if !self.is_verifier(&signed.author) || !self.is_genuine(&signed, from).await? {
+        self.check_warrant(&signed, from).await?;
+        self.fetch_sealed(signed.author, signed.statement.wanted).await
+    }
+
+    /// Whether a verifier has signed for this, and lately.
+    pub(crate) async fn check_warrant<C>(
+        &self,
+        signed: &Signed<Warrant<C>>,
+        from: IpAddr,
+    ) -> Result<(), NodeError>
+    where
+        Warrant<C>: Statement,
+    {
+        if !self.is_verifier(&signed.author) || !self.is_genuine(signed, from).await? {
             return Err(NodeError::Unauthorised);
         }
         let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
-        if signed.statement.expires < now.tick {
-            return Err(NodeError::Unauthorised);
-        }
-        self.fetch_sealed(signed.author, signed.statement.wanted).await
+        (now.tick <= signed.statement.expires).then_some(()).ok_or(NodeError::Unauthorised)
     }
 
     /// Lists a replica's roots, to anyone: they give nothing away, and cost no disk read.

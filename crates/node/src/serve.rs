@@ -13,7 +13,8 @@ use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    FetchPad, FreePads, FreePadsBySeal, ListBatches, ListCertified, ListHeaders, SealSoon,
+    FetchPad, FetchPadOnBehalf, FreePads, FreePadsBySeal, ListBatches, ListCertified, ListHeaders,
+    SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 use protocol::calls::witness::RecallMark;
@@ -74,6 +75,15 @@ impl Node {
             .route_if::<FetchPad>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_pad", node.tails.clone().fetch_pad(caller, call))
             })
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, _, from, FetchPadOnBehalf(signed)| {
+                    node.clone().timed("fetch_pad", async move {
+                        node.check_warrant(&signed, from).await?;
+                        node.tails.clone().fetch_pad(signed.author, signed.statement.wanted).await
+                    })
+                },
+            )
             .route_from(
                 |_, _| true,
                 |node: Arc<Self>, caller, from, call: Read| {

@@ -73,7 +73,7 @@ impl Metrics {
         let abstentions = counts("abstentions", "Rounds abstained from");
         let misses = counts("misses", "Challenges that a node fell short in");
         let findings = counts("findings", "Inspections voted on");
-        let decoded = counts("decoded", "Segments decoded, by where");
+        let decoded = counts("decoded", "Segments and pads decoded, by where");
         let turned_away = counts("turned_away", "Calls over their caller's ration");
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0]);
         let seconds: fn() -> _ = || Histogram::new(exponential_buckets(0.001, 2.0, 17));

@@ -205,7 +205,8 @@ impl Stocktake {
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
-        let allowed = self.useful().min(self.limit.saturating_sub(outdated)).saturating_sub(current);
+        let allowed =
+            self.useful().min(self.limit.saturating_sub(outdated)).saturating_sub(current);
         let taken: HashSet<_> = all.iter().chain(&self.in_use).map(|key| key.id).collect();
         let ids = (0..).map(PadId).filter(|id| !taken.contains(id));
         let count = wanted.min(allowed).min(self.room);

@@ -2,6 +2,7 @@
 
 use proof::CHUNK_BYTES;
 use protocol::calls::node::Warrant;
+use protocol::calls::tails::{FetchPad, FetchPadOnBehalf};
 
 use super::ledger::NOW;
 use super::*;
@@ -88,6 +89,20 @@ async fn anyone_may_fetch_what_a_verifier_has_lately_signed_for_and_nothing_else
         let reply = rig.call(&decoder, 0, FetchOnBehalf(forged)).await;
         assert_eq!(reply, Err(NodeError::Unauthorised));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pad_goes_only_to_whoever_brings_a_verifiers_warrant_in_time() {
+    let rig = Rig::with_data().await;
+    let (decoder, wanted) = (SecretKey::generate(), FetchPad(protocol::PadId(0)));
+    let fetch = async |author, expires| {
+        let warrant = Signed::new(Warrant { wanted, expires }, &rig.genesis.key, author);
+        rig.call(&decoder, 0, FetchPadOnBehalf(warrant)).await
+    };
+    let pad = rig.call(&rig.verifier, 0, wanted).await.unwrap();
+    assert_eq!(fetch(&rig.verifier, NOW).await, Ok(pad));
+    assert_eq!(fetch(&rig.owner, NOW).await, Err(NodeError::Unauthorised));
+    assert_eq!(fetch(&rig.verifier, Tick(NOW.0 - 1)).await, Err(NodeError::Unauthorised));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -159,11 +159,11 @@ call!(FetchSealed, "node/sealed/1" => Result<Bytes, NodeError>,
     CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
-/// A verifier's [`FetchSealed`], for whoever brings it in time.
+/// A verifier's call for a segment or a pad, for whoever brings it in time.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Warrant {
+pub struct Warrant<C = FetchSealed> {
     /// What may be fetched.
-    pub wanted: FetchSealed,
+    pub wanted: C,
     /// The last tick at which it may be.
     pub expires: Tick,
 }

@@ -4,12 +4,12 @@ use bytes::Bytes;
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout};
 use serde::{Deserialize, Serialize};
 
-use super::node::{MAX_BULK_BYTES, NodeError};
+use super::node::{MAX_BULK_BYTES, NodeError, Warrant};
 use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
     BatchHeader, Certified, LaneId, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved,
-    SectorId, Signed, TailSegment, TrafficClass, Within,
+    SectorId, Signed, Statement, TailSegment, TrafficClass, Within,
 };
 
 /// Asks how many pads a node has free for the caller, of the seal that it has most of. The answer
@@ -43,6 +43,18 @@ call!(SealSoon, "node/seal-soon/1" => Result<(), NodeError>);
 pub struct FetchPad(pub PadId);
 
 call!(FetchPad, "node/pad/1" => Result<Bytes, NodeError>,
+    CLASS: TrafficClass = TrafficClass::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
+
+impl Statement for Warrant<FetchPad> {
+    const KIND: &'static str = "pad warrant 1";
+}
+
+/// One of a verifier's decoders brings its warrant. The pad comes out of that verifier's share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchPadOnBehalf(pub Signed<Warrant<FetchPad>>);
+
+call!(FetchPadOnBehalf, "node/pad-on-behalf/1" => Result<Bytes, NodeError>,
     CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 

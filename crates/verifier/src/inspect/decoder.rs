@@ -1,6 +1,7 @@
 //! A process that fetches and decodes segments for one verifier. It keeps nothing, and needs
 //! neither the genesis nor the ledger.
 
+use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,10 +11,12 @@ use daemon::{Jobs, Priority, listen};
 use prometheus_client::metrics::counter::Counter;
 use protocol::PublicKey;
 use protocol::calls::node::FetchOnBehalf;
+use protocol::calls::tails::FetchPadOnBehalf;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use super::order::{Decode, Hail, Timeouts, Undelivered, fetch};
+use super::pad::DecodePad;
 use crate::Error;
 use crate::config::check_key;
 use crate::workers::{Pool, threads};
@@ -69,10 +72,10 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
         returned: Counter::default(),
     });
     let mut registry = daemon::registry();
-    registry.register("decoder_sound", "Segments vouched for", decoder.sound.clone());
+    registry.register("decoder_sound", "Segments and pads vouched for", decoder.sound.clone());
     registry.register(
         "decoder_returned",
-        "Segments left to the verifier",
+        "Segments and pads left to the verifier",
         decoder.returned.clone(),
     );
 
@@ -80,7 +83,8 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
     let router = net::Router::new(decoder)
         .trust(is_verifier)
         .route_if::<Hail>(move |_, caller| is_verifier(caller), |_, _, Hail| async {})
-        .route_if::<Decode>(move |_, caller| is_verifier(caller), Decoder::vouch);
+        .route_if::<Decode>(move |_, caller| is_verifier(caller), Decoder::vouch)
+        .route_if::<DecodePad>(move |_, caller| is_verifier(caller), Decoder::vouch_for_pad);
     let mut jobs = Jobs::new(&mut registry);
     let calls = listen(config.listen, "`listen`").await?;
     jobs.spawn("serve", net::serve(calls, &key, router, <_>::default()));
@@ -96,7 +100,15 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
 impl Decoder {
     async fn vouch(self: Arc<Self>, _verifier: PublicKey, call: Decode) -> bool {
         let wanted = call.warrant.statement.wanted;
-        let outcome = self.decode(call).await;
+        self.count(wanted, self.decode(call).await)
+    }
+
+    async fn vouch_for_pad(self: Arc<Self>, _verifier: PublicKey, call: DecodePad) -> bool {
+        let wanted = call.warrant.statement.wanted;
+        self.count(wanted, self.decode_pad(call).await)
+    }
+
+    fn count(&self, wanted: impl Debug, outcome: Result<bool, Undelivered>) -> bool {
         let is_sound = matches!(outcome, Ok(true));
         if !is_sound {
             tracing::info!(?wanted, ?outcome, "leaving a segment to the verifier");
@@ -114,6 +126,16 @@ impl Decoder {
             fetch(&self.client, &order.node, order.seal.segment_bytes(), &call, FETCH_TIMEOUTS)
                 .await?;
         bench.workers.run(move || order.decodes(place, sealed)).await
+    }
+
+    async fn decode_pad(&self, call: DecodePad) -> Result<bool, Undelivered> {
+        let DecodePad { order, warrant } = call;
+        let _room = self.urgent.room.acquire().await;
+        let (wanted, call) = (warrant.statement.wanted, FetchPadOnBehalf(warrant));
+        let pad =
+            fetch(&self.client, &order.node, order.seal.segment_bytes(), &call, FETCH_TIMEOUTS)
+                .await?;
+        self.urgent.workers.run(move || order.decodes(wanted, pad)).await
     }
 }
 

@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::Peer;
+use protocol::{Call, Peer};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::order::{Decode, Hail};
+use super::order::Hail;
 
 const HAIL_PAUSE: Duration = Duration::from_millis(250);
 const HAIL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -35,8 +35,12 @@ pub(super) struct Delegation<'a> {
 }
 
 impl Delegation<'_> {
-    /// Whether a decoder saw the segment to be sound.
-    pub(super) async fn vouch(&self, call: impl FnOnce() -> Decode, timeout: Duration) -> bool {
+    /// Whether a decoder saw the segment or the pad to be sound.
+    pub(super) async fn vouch<C: Call<Reply = bool>>(
+        &self,
+        call: impl FnOnce() -> C,
+        timeout: Duration,
+    ) -> bool {
         if self.has_timed_out.load(Relaxed) {
             return false;
         }
@@ -66,9 +70,9 @@ impl Decoders {
     }
 
     /// The reply of a decoder, if any is up. One that falls silent is not waited for.
-    async fn ask(
+    async fn ask<C: Call<Reply = bool>>(
         &self,
-        call: impl FnOnce() -> Decode,
+        call: impl FnOnce() -> C,
         timeout: Duration,
     ) -> Option<Result<bool, net::Error>> {
         // One that fails at once always has least in hand, so chance breaks ties and near ties.
@@ -110,7 +114,7 @@ mod tests {
     use protocol::{NetworkKey, ReplicaId, SecretKey, SectorId, Signed, Tick};
     use tokio::net::TcpListener;
 
-    use super::super::order::Order;
+    use super::super::order::{Decode, Order};
     use super::*;
 
     #[tokio::test]

@@ -10,13 +10,13 @@ use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
 use protocol::calls::tails::FetchPad;
 use protocol::calls::verifier::{Collect, Parcel};
-use protocol::{Call, PadId, Peer, Scope, Signed};
+use protocol::{Call, PadId, Peer, Scope, Signed, Statement};
 use tokio::sync::Semaphore;
 
 use super::Examined;
 use super::decoders::Delegation;
 use super::order::{Decode, Order, Timeouts, Undelivered, fetch};
-use super::pad::pad_decodes;
+use super::pad::{DecodePad, PadOrder};
 use crate::shared::Shared;
 use crate::workers::Pool;
 
@@ -62,10 +62,18 @@ impl Examiner<'_> {
     }
 
     async fn check_pad(&self, pad: PadId, root: DataRoot) -> Result<bool, Undelivered> {
-        let seal = self.inspection.seal;
-        let key = pad.seal_key(&seal, &self.shared.network.genesis().key, &self.node.key);
-        let bytes = self.ask(&FetchPad(pad)).await?;
-        self.workers.run(move || pad_decodes(&seal, &key, root, bytes)).await
+        let (network, seal) = (self.shared.network.genesis().key, self.inspection.seal);
+        let (order, wanted) =
+            (PadOrder { network, node: self.node.clone(), seal, root }, FetchPad(pad));
+        let call = |warrant| DecodePad { order: order.clone(), warrant };
+        if self.a_decoder_vouches(wanted, call).await {
+            self.shared.metrics.decoded.count("pad_by_a_decoder");
+            return Ok(true);
+        }
+        let _place = OptionFuture::from(self.room.map(Semaphore::acquire)).await;
+        let bytes = self.ask(&wanted).await?;
+        self.shared.metrics.decoded.count("pad_here");
+        self.workers.run(move || order.decodes(wanted, bytes)).await
     }
 
     /// Decodes sealed segments in order, up to the first that is wrong or does not come.
@@ -103,7 +111,9 @@ impl Examiner<'_> {
         let is_placeholder = placeholders.contains(segment);
         let order = Order { node: self.node.clone(), seal, sealed_root, data_root, is_placeholder };
         let wanted = FetchSealed { replica, segment };
-        if self.a_decoder_vouches(&order, wanted).await {
+        let is_urgent = self.inspection.scope != Scope::Backlog;
+        let call = |warrant| Decode { order: order.clone(), warrant, is_urgent };
+        if self.a_decoder_vouches(wanted, call).await {
             self.shared.metrics.decoded.count("by_a_decoder");
             return Ok(true);
         }
@@ -176,20 +186,20 @@ impl Examiner<'_> {
     }
 
     /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.
-    async fn a_decoder_vouches(&self, order: &Order, wanted: FetchSealed) -> bool {
+    async fn a_decoder_vouches<W, C: Call<Reply = bool>>(
+        &self,
+        wanted: W,
+        call: impl FnOnce(Signed<Warrant<W>>) -> C,
+    ) -> bool
+    where
+        Warrant<W>: Statement,
+    {
         let now = self.shared.head().map(|head| head.ledger.time().tick);
         let (Some(decoders), Some(now)) = (&self.decoders, now) else { return false };
         let (network, expires) = (&self.shared.network, now.after(WARRANT_TICKS));
-        let call = || Decode {
-            order: order.clone(),
-            warrant: Signed::new(
-                Warrant { wanted, expires },
-                &network.genesis().key,
-                network.key(),
-            ),
-            is_urgent: self.inspection.scope != Scope::Backlog,
-        };
-        decoders.vouch(call, self.timeouts.silence).await
+        let sign =
+            || Signed::new(Warrant { wanted, expires }, &network.genesis().key, network.key());
+        decoders.vouch(|| call(sign()), self.timeouts.silence).await
     }
 
     async fn ask<T>(

@@ -24,6 +24,7 @@ use tokio::time::sleep;
 pub use decoder::{DecoderConfig, run_decoder};
 pub use docket::{Docket, Duty};
 pub use order::{Decode, Hail};
+pub use pad::DecodePad;
 pub use schedule::{Examined, Schedule, Task};
 
 use crate::shared::{Head, Shared, Term};

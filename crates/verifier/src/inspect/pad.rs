@@ -5,11 +5,43 @@
 
 use bytes::Bytes;
 use proof::DataRoot;
+use protocol::calls::node::Warrant;
+use protocol::calls::tails::FetchPad;
+use protocol::{Call, NetworkKey, Peer, Signed};
+use serde::{Deserialize, Serialize};
 
 use super::order::{Undelivered, is_zeros};
 
+/// Who holds a pad, and what it must be.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct PadOrder {
+    pub(super) network: NetworkKey,
+    pub(super) node: Peer,
+    pub(super) seal: seal::Params,
+    pub(super) root: DataRoot,
+}
+
+/// A verifier has a decoder fetch and decode a pad. The reply is whether it was seen to be sound.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DecodePad {
+    pub(super) order: PadOrder,
+    pub(super) warrant: Signed<Warrant<FetchPad>>,
+}
+
+impl Call for DecodePad {
+    const NAME: &'static str = "decoder/decode-pad/1";
+    type Reply = bool;
+}
+
+impl PadOrder {
+    pub(super) fn decodes(&self, FetchPad(id): FetchPad, pad: Bytes) -> Result<bool, Undelivered> {
+        let key = id.seal_key(&self.seal, &self.network, &self.node.key);
+        pad_decodes(&self.seal, &key, self.root, pad)
+    }
+}
+
 /// Whether a pad is the seal of zeros under its key.
-pub(super) fn pad_decodes(
+fn pad_decodes(
     seal: &seal::Params,
     key: &seal::Key,
     root: DataRoot,

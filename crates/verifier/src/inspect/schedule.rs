@@ -120,7 +120,7 @@ impl Schedule {
         self.pace.set_mb_per_s = Some(mb_per_s);
     }
 
-    /// Says how many decoders answer. Each makes room for as many seals and repairs as we check.
+    /// Says how many decoders answer. Each makes room for as many checks as we make.
     pub fn set_decoders(&mut self, decoders: usize) {
         self.decoders = decoders;
     }
@@ -315,6 +315,12 @@ impl Schedule {
         }
     }
 
+    /// How many machines share the work of a scope.
+    fn machines(&self, scope: Scope) -> usize {
+        let is_delegated = matches!(scope, Scope::Repair | Scope::Seal | Scope::Pad);
+        if is_delegated { 1 + self.decoders } else { 1 }
+    }
+
     fn is_suspect(&self, case: &Case) -> bool {
         case.is_retry() || self.slow.contains_key(&case.party())
     }
@@ -326,7 +332,7 @@ impl Schedule {
         if !matches!(scope, Scope::Pad | Scope::Demand) || self.slow.is_empty() {
             return;
         }
-        let at_once = Policy::of(scope, &self.profile).at_once;
+        let at_once = self.machines(scope) * Policy::of(scope, &self.profile).at_once;
         let running = || self.cases_of(scope).filter(|case| case.running);
         let waiting = || self.cases_of(scope).filter(|it| it.is_ready(now) && !self.is_suspect(it));
         if running().count() < at_once || waiting().next().is_none() {
@@ -354,8 +360,7 @@ impl Schedule {
         if scope == Scope::Backlog {
             policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
         }
-        let is_delegated = matches!(scope, Scope::Repair | Scope::Seal);
-        let machines = if is_delegated { 1 + self.decoders } else { 1 };
+        let machines = self.machines(scope);
         let ready = self.cases_of(scope).filter(|case| {
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
             case.is_ready(now) && our_turn()
