@@ -25,7 +25,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("workloads", nargs="*", metavar="WORKLOAD")
     for flag, default, text in [
         ("seconds", 120, "how long each open-loop workload lasts"),
-        ("settle", 600, "the most seconds that each workload waits for the nodes to make their stock of pads"),
+        ("settle", 200, "the most seconds that each workload waits for the nodes to make their stock of pads"),
         ("fault-at", 2, "how many seconds into a workload the first fault comes; a day's surge is from 24 to 36"),
         ("nice", 0, "of each role's scheduling group; lower it if the machine has other work"),
         ("nodes", 16, "how many"),
