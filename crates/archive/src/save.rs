@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use protocol::{Certified, Claim, Entry, Label, Part, PieceProof, Receipt, Record, Saved};
+use protocol::{Certified, Claim, Entry, Label, Part, PieceProof, Receipt, Record, Saved, Window};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -14,6 +14,36 @@ use super::{Archive, Draft, SaveError};
 
 /// An entry that would take more of a segment than one part in this many is spilled.
 const SPILL_ABOVE_PARTS: usize = 8;
+
+impl Draft {
+    /// A saved file's bytes, if its certificates say that they last until `least_end`.
+    pub fn of_saved(receipt: &Receipt, least_end: Window) -> Option<Vec<Self>> {
+        let mut placed = receipt.claim.placed_pieces();
+        let mut draft = |part: &Part| {
+            let pieces = placed.by_ref().take(part.pieces.len()).map(|placed| {
+                let PieceProof { place, within, grant } = placed.proof.clone();
+                let lasts = |it: &&Certified<Saved>| it.statement.ends >= least_end;
+                let certificate = Arc::new(receipt.certificate(&place).filter(lasts)?.clone());
+                let (pieces, records) = (vec![(within, grant)], Vec::new());
+                let status = Arc::new(BatchStatus {
+                    packed: SetOnce::from(BatchProofs { hash: placed.batch, pieces, records }),
+                    outcome: SetOnce::from(Ok(SavedBatch { place, certificate, stages: None })),
+                });
+                let (first_chunk, size_bytes) = (placed.piece.first_chunk, placed.piece.size_bytes);
+                Some(PieceRef { status, position: 0, first_chunk, size_bytes })
+            });
+            let pieces = pieces.collect::<Option<_>>()?;
+            Some(Self {
+                key: part.key,
+                checksum: part.checksum,
+                pieces,
+                end: None,
+                is_patient: true,
+            })
+        };
+        receipt.claim.entry.parts().iter().map(&mut draft).collect()
+    }
+}
 
 impl Archive {
     /// Saves an entry for these drafts, or for no content, and waits for its receipt: while the
@@ -63,31 +93,7 @@ impl Archive {
         let network = &self.0.network;
         let term_windows = network.genesis().profile.term_windows;
         let now = network.time().await.ok()?;
-        let least_end = now.window.after(term_windows);
-        let mut placed = receipt.claim.placed_pieces();
-        let mut draft = |part: &Part| {
-            let pieces = placed.by_ref().take(part.pieces.len()).map(|placed| {
-                let PieceProof { place, within, grant } = placed.proof.clone();
-                let lasts = |it: &&Certified<Saved>| it.statement.ends >= least_end;
-                let certificate = Arc::new(receipt.certificate(&place).filter(lasts)?.clone());
-                let (pieces, records) = (vec![(within, grant)], Vec::new());
-                let status = Arc::new(BatchStatus {
-                    packed: SetOnce::from(BatchProofs { hash: placed.batch, pieces, records }),
-                    outcome: SetOnce::from(Ok(SavedBatch { place, certificate, stages: None })),
-                });
-                let (first_chunk, size_bytes) = (placed.piece.first_chunk, placed.piece.size_bytes);
-                Some(PieceRef { status, position: 0, first_chunk, size_bytes })
-            });
-            let pieces = pieces.collect::<Option<_>>()?;
-            Some(Draft {
-                key: part.key,
-                checksum: part.checksum,
-                pieces,
-                end: None,
-                is_patient: true,
-            })
-        };
-        let drafts = receipt.claim.entry.parts().iter().map(&mut draft).collect::<Option<_>>()?;
+        let drafts = Draft::of_saved(receipt, now.window.after(term_windows))?;
         // A certificate may show a renewal that a restore under b1aef5fb undid.
         let is_upheld = async |certificate: &Certified<Saved>| {
             let Saved { sector, ends, .. } = certificate.statement;

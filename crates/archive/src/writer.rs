@@ -218,7 +218,7 @@ impl Draft {
     }
 
     /// Waits until its end is in batches, and adds that to its pieces.
-    pub(crate) async fn await_end(&mut self) -> Result<(), SaveError> {
+    pub async fn await_end(&mut self) -> Result<(), SaveError> {
         if let Some(end) = &self.end {
             let rest = end.placement.wait().await.clone()?;
             self.pieces = self.pieces.iter().cloned().chain(rest).collect();

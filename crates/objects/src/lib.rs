@@ -100,8 +100,14 @@ impl Store {
         let recovery = Arc::new(Recovery::build(&handles, &leadership, options, registry));
         let reads = Arc::new(Reads::build(&handles, &leadership, &expiry, options, registry));
         let accounts = Arc::new(Accounts::build(&handles, &leadership, &reads, options));
-        let writes =
-            Arc::new(Writes::build(&handles, &recovery, &reads, &accounts, options, registry)?);
+        let writes = Arc::new(Writes::build(
+            &handles,
+            (&leadership, &recovery),
+            &reads,
+            &accounts,
+            options,
+            registry,
+        )?);
         let retention = Arc::new(Retention::build(
             &handles,
             (&leadership, &expiry, &recovery),

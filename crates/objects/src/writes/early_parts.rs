@@ -36,6 +36,12 @@ const READS_AT_ONCE: usize = 2;
 /// It is ready when a part's client may send more.
 pub type Throttle = BoxFuture<'static, ()>;
 
+/// A part whose save its tenant can no longer make fail.
+enum Sent {
+    UnderWay(Draft),
+    Saved(Box<Claim>),
+}
+
 /// Bounds the parts that each tenant has on their way to the network.
 pub(super) struct PartBacklog {
     most_mib: u32,
@@ -90,11 +96,23 @@ impl Writes {
         parts: Vec<PartId>,
     ) -> Result<Vec<Draft>, Failure> {
         // A tenant can make a save fail, so all must succeed before any is rewritten at our expense.
-        let saves = stream::iter(parts.clone()).map(|part| self.saved_part(tenant, part).boxed());
-        let claims: Vec<_> = saves.buffered(PARTS_AT_ONCE).try_collect().await?;
-        let drafts = stream::iter(parts.into_iter().zip(claims))
-            .map(|(part, claim)| self.part_draft(tenant, part, claim).boxed());
+        let saves = stream::iter(parts.clone()).map(|part| self.sent_part(tenant, part).boxed());
+        let sent: Vec<_> = saves.buffered(PARTS_AT_ONCE).try_collect().await?;
+        let drafts = stream::iter(parts.into_iter().zip(sent)).map(|(part, sent)| match sent {
+            Sent::UnderWay(mut draft) => {
+                async move { Ok(draft.await_end().await.map(|()| draft)?) }.boxed()
+            }
+            Sent::Saved(claim) => self.part_draft(tenant, part, *claim).boxed(),
+        });
         drafts.buffered(PARTS_AT_ONCE).try_collect().await
+    }
+
+    async fn sent_part(self: &Arc<Self>, tenant: &str, part: PartId) -> Result<Sent, Failure> {
+        tokio::select! {
+            biased;
+            draft = self.parts_under_way.draft_of(part) => Ok(Sent::UnderWay(draft)),
+            claim = self.saved_part(tenant, part) => Ok(Sent::Saved(claim?.into())),
+        }
     }
 
     pub(super) async fn saved_part(
@@ -119,6 +137,9 @@ impl Writes {
             return Ok(writer.finish()?);
         }
         let receipt = self.catalogue.receipt_unless_ended(claim).await?.ok_or(Failure::Damaged)?;
+        if let Some(draft) = self.draft_if_fresh(&receipt) {
+            return Ok(draft);
+        }
         if let Some(draft) = self.reusable(&receipt).await.and_then(|(_, mut drafts)| drafts.pop())
         {
             return Ok(draft);
@@ -159,10 +180,8 @@ impl Writes {
             let saved =
                 outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
             // If the network has lost what was saved before, the completion needs this copy.
-            if (saved.is_some() || writes.is_part_sound(part).await.unwrap_or(false))
-                && let Some(file) = writes.catalogue.spooled(part).await?
-            {
-                writes.spool.remove_part(file).await;
+            if saved.is_some() || writes.is_part_sound(part).await.unwrap_or(false) {
+                writes.spool.remove_saved(part, &writes.catalogue).await?;
             }
             Ok(())
         })

@@ -12,7 +12,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tenants::Authority;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Writes;
 use crate::failure::Failure;
@@ -99,6 +99,7 @@ impl Writes {
     /// Waits for a write that another request began, at any gateway. If that one dies, the write is
     /// settled by whoever takes over.
     pub(super) async fn follow(self: Arc<Self>, version: Serial) -> Outcome {
+        let began = Instant::now();
         loop {
             if let Ok(false) = self.catalogue.is_in_flight(version).await
                 && let Ok(modified_ms) = self.catalogue.modified_ms(version).await
@@ -106,7 +107,8 @@ impl Writes {
                 let refused = || Failure::Network("an earlier attempt failed; try again".into());
                 return modified_ms.map(Some).ok_or_else(refused);
             }
-            sleep(FOLLOW_PAUSE).await;
+            // Most writes land within a second, and a completion may be waiting for this one.
+            sleep((began.elapsed() / 16).clamp(FOLLOW_PAUSE / 16, FOLLOW_PAUSE)).await;
         }
     }
 

@@ -4,6 +4,7 @@ mod arrivals;
 mod backlog;
 mod company;
 mod early_parts;
+mod fresh_parts;
 mod in_flight;
 mod multipart;
 mod retries;
@@ -25,7 +26,7 @@ use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{Kind, Metadata, PartId, now_ms};
 use prometheus_client::registry::Registry;
-use protocol::{Credits, DeletionId, Label, Receipt, Sha256, Window};
+use protocol::{Credits, DeletionId, Label, Profile, Receipt, Sha256, Window};
 use tenants::{Authority, Roster};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +37,7 @@ use self::backlog::{Backlogs, Queued};
 use self::company::Company;
 use self::early_parts::PartBacklog;
 pub use self::early_parts::Throttle;
+use self::fresh_parts::PartsUnderWay;
 pub use self::in_flight::PendingWrite;
 use self::in_flight::{Completion, Outcome, WritesInFlight};
 use self::settings::{CONTENTION_TIMEOUT, RETRY_INTERVAL};
@@ -44,6 +46,7 @@ pub use self::spool::{Staged, Staging};
 use crate::accounts::Accounts;
 use crate::context::{Handles, Options};
 use crate::failure::Failure;
+use crate::leadership::Leadership;
 use crate::reads::Reads;
 use crate::recovery::Recovery;
 use crate::stages::{Stage, StageTimes, Stopwatch};
@@ -191,6 +194,8 @@ pub struct Writes {
     catalogue: Arc<Catalogue>,
     roster: Arc<Roster>,
     run: RunId,
+    profile: Profile,
+    leadership: Arc<Leadership>,
     recovery: Arc<Recovery>,
     reads: Arc<Reads>,
     accounts: Arc<Accounts>,
@@ -199,6 +204,7 @@ pub struct Writes {
     backlogs: Backlogs,
     company: Company,
     part_backlog: PartBacklog,
+    parts_under_way: PartsUnderWay,
     spool: Spool,
     upload_notes: UploadNotes,
     is_read_only: bool,
@@ -208,7 +214,7 @@ pub struct Writes {
 impl Writes {
     pub(crate) fn build(
         handles: &Handles,
-        recovery: &Arc<Recovery>,
+        (leadership, recovery): (&Arc<Leadership>, &Arc<Recovery>),
         reads: &Arc<Reads>,
         accounts: &Arc<Accounts>,
         options: &Options,
@@ -221,6 +227,8 @@ impl Writes {
             catalogue: handles.catalogue.clone(),
             roster: handles.roster.clone(),
             run: handles.run,
+            profile: handles.profile.clone(),
+            leadership: leadership.clone(),
             recovery: recovery.clone(),
             reads: reads.clone(),
             accounts: accounts.clone(),
@@ -229,6 +237,7 @@ impl Writes {
             backlogs: Backlogs::new(busy_bytes),
             company: Company::default(),
             part_backlog: PartBacklog::new(busy_bytes),
+            parts_under_way: PartsUnderWay::default(),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             upload_notes: UploadNotes::under(&options.shared_dir),
             is_read_only: options.read_only,
@@ -492,18 +501,28 @@ impl Writes {
                 Some(began) => Box::pin(self.catalogue.date_for((&name, version), began)).await?,
                 None => None,
             };
+            let early_parts = content.early_parts();
             let drafts = match reused {
                 None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
                 reused => reused,
             };
+            // Parts can wait long for the nodes, and a key that is revoked meanwhile completes nothing.
+            Box::pin(self.parts_under_way.until_over(&early_parts)).await;
             Stage::Pack.end();
+            let draft = part.and_then(|part| Some((part, drafts.as_ref()?.first()?.clone())));
+            let _under_way = draft.map(|(part, draft)| self.parts_under_way.add(part, draft));
             // This is after the write has its serial, and the last point at which it can be refused.
             self.accounts.check_authority(&authority)?;
             let rent = kind.file().map(|file| self.accounts.rent(file.size_bytes));
             let mut entry = Metadata { modified_ms: saved_ms, charge, kind, rent };
             date_ms.inspect(|date_ms| entry.set_date(*date_ms));
             let (modified_ms, label) = (entry.modified_ms, entry.into_label(name, version));
-            self.save_entry(Label { sha256, ..label }, drafts).await.map(|_| Some(modified_ms))
+            self.save_entry(Label { sha256, ..label }, drafts).await?;
+            if let Some(part) = part {
+                // A completion doubts a saved part that it finds in the spool.
+                _ = Box::pin(self.spool.remove_saved(part, &self.catalogue)).await;
+            }
+            Ok(Some(modified_ms))
         };
         let outcome = saved.await;
         match (&outcome, upload) {

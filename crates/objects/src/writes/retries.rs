@@ -9,7 +9,7 @@ use client::health::{Footprint, HealthChecker, HealthError};
 use futures::{Stream, TryStreamExt};
 use metadata::names::{Name, Serial};
 use metadata::{PartId, now_ms};
-use protocol::{Claim, Receipt};
+use protocol::Receipt;
 use tenants::Authority;
 use tokio::time::timeout;
 
@@ -33,13 +33,16 @@ impl Writes {
     /// kept. This is the test by which `put` decides to send a file again. If the whole network
     /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
     pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Shared> {
-        let Claim { entry, pieces, .. } = &receipt.claim;
-        if pieces.iter().any(|piece| self.recovery.is_given_up(piece.place.sector)) {
+        if self.has_given_up_any_of(receipt) {
             return None;
         }
-        let shared =
-            (Serial(entry.label.version.cast_signed()), self.archive.reuse(receipt).await?);
+        let version = Serial(receipt.claim.entry.label.version.cast_signed());
+        let shared = (version, self.archive.reuse(receipt).await?);
         (!self.is_shown_lost(receipt).await).then_some(shared)
+    }
+
+    pub(super) fn has_given_up_any_of(&self, receipt: &Receipt) -> bool {
+        receipt.claim.pieces.iter().any(|piece| self.recovery.is_given_up(piece.place.sector))
     }
 
     /// Whether the ledger shows that some piece of a saved file is not kept.

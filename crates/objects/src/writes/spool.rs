@@ -231,6 +231,18 @@ impl Spool {
         _ = fs::remove_file(self.path_of(file)).await;
     }
 
+    /// For a part that the network has.
+    pub(crate) async fn remove_saved(
+        &self,
+        part: PartId,
+        catalogue: &Catalogue,
+    ) -> Result<(), Failure> {
+        if let Some(file) = catalogue.spooled(part).await? {
+            self.remove_part(file).await;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn remove_upload(&self, upload: Serial) {
         _ = fs::remove_dir_all(self.folder_of(upload)).await;
     }

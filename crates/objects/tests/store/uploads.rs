@@ -1,5 +1,6 @@
 //! Multipart uploads.
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -409,4 +410,60 @@ async fn nor_does_it_complete_one_for_a_client_that_still_has_its_id() {
         let outcome = run_with(&standin, options, async |it| complete(it, aborted).await).await;
         assert!(outcome.is_err(), "an aborted upload was completed, given up: {is_given_up}");
     }
+}
+
+#[tokio::test]
+async fn a_completion_sends_the_start_of_its_file_while_its_last_part_awaits_a_receipt() {
+    let (standin, folder) = start(3).await;
+    let (data_dir, first, early) = (folder.path().join("gateway"), vec![1; 100_000], [7; 2000]);
+    run(&standin, &data_dir, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        let upload = begin(store).await;
+        send(store, (upload, 1), &first).await;
+        let batches = || standin.world.borrow().batches().count();
+        let before = batches();
+        standin.change(|world| world.withholds_receipts = true);
+        send(store, (upload, 10_000), &early).await;
+        until("the part's batch", async || batches() > before).await;
+        let (outcome, ()) = tokio::join!(complete(store, upload), async {
+            let hashes =
+                || HashSet::<_>::from_iter(standin.world.borrow().batches().map(|it| it.hash));
+            let of_the_part = hashes().len();
+            until("the first part's batch", async || hashes().len() > of_the_part).await;
+            standin.change(|world| world.withholds_receipts = false);
+        });
+        outcome.unwrap();
+    })
+    .await;
+    let rebuilt = folder.path().join("rebuilt");
+    let (files, spent) = run(&standin, &rebuilt, async |it| contents(it, &["file"]).await).await;
+    assert!(files == [Some([&first[..], &early].concat())]);
+    assert_eq!(run(&standin, &data_dir, async |it| contents(it, &[]).await).await.1, spent);
+}
+
+#[tokio::test]
+async fn a_completion_asks_the_ledger_only_about_a_part_that_could_have_failed_a_challenge() {
+    let (standin, folder) = start(3).await;
+    let (data_dir, profile) = (folder.path().join("gateway"), &standin.genesis.profile);
+    let fresh_ms = i64::from(profile.slot_ms * profile.slots_ahead());
+    run(&standin, &data_dir, async |store| {
+        write(store, "", Kind::Bucket, None).await;
+        for (byte, age_ms) in [(1, 0), (2, fresh_ms)] {
+            let (upload, sent_ms) = (begin(store).await, now_ms());
+            send(store, (upload, 10_000), &[byte; 2000]).await;
+            let spool = data_dir.join(format!("spool/{upload}"));
+            until("its save", async || spool.read_dir().unwrap().count() == 0).await;
+            let old_at_ms = now_ms() + age_ms;
+            until("its age", async || now_ms() >= old_at_ms).await;
+            // The ledger shows the part as lost, so a completion that asks saves its bytes again.
+            standin.change(|world| world.failing.extend(world.sectors.keys()));
+            complete(store, upload).await.unwrap();
+            standin.change(|world| world.failing.clear());
+            let claim = claim_of(store, "file").await;
+            let is_shared = claim.pieces[0].place != claim.record.place;
+            // A stalled machine can age the first part too.
+            assert!(is_shared == (age_ms == 0) || (!is_shared && now_ms() - sent_ms >= fresh_ms));
+        }
+    })
+    .await;
 }
