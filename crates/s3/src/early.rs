@@ -19,7 +19,7 @@ use objects::Throttle;
 use s3s::dto::StreamingBlob;
 use s3s::{HttpResponse, S3Request, s3_error};
 use sync_wrapper::SyncStream;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::{encryption, quirks};
@@ -35,9 +35,14 @@ const FLUSH_PAUSE: Duration = Duration::from_millis(100);
 const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 const VERSION_ID: &str = "x-amz-version-id";
 
-/// A call's leave to answer early, with the version that it is writing. A later one replaces it.
+/// A call's leave to answer early.
 #[derive(Default, Clone)]
-pub(crate) struct Early(watch::Sender<Option<Leave>>);
+pub(crate) struct Early {
+    /// With the version that it is writing. A later one replaces it.
+    leave: watch::Sender<Option<Leave>>,
+    /// An early status is an answer too, so it waits for the verifiers.
+    lease: Arc<SetOnce<()>>,
+}
 
 #[derive(Clone, Default)]
 struct Leave {
@@ -97,12 +102,16 @@ pub(crate) fn allow_soon<T>(request: &S3Request<T>, version: Serial, is_sse_s3: 
 fn give<T>(request: &S3Request<T>, mut leave: Leave) {
     leave.is_urgent |= quirks::is_impatient(&request.headers);
     leave.never_breaks = quirks::overlooks_a_break(&request.headers);
-    if let Some(Early(given)) = request.extensions.get() {
+    if let Some(Early { leave: given, .. }) = request.extensions.get() {
         given.send_replace(Some(leave));
     }
 }
 
 impl Early {
+    pub(crate) fn note_lease_confirmed(&self) {
+        _ = self.lease.set(());
+    }
+
     /// The response if it comes in time or may not be answered early, and otherwise its stand-in.
     pub(crate) async fn answer(
         self,
@@ -110,10 +119,11 @@ impl Early {
     ) -> HttpResponse {
         let overdue = async {
             let silence = sleep(SILENCE);
-            _ = self.0.subscribe().wait_for(Option::is_some).await;
-            let leave = || self.0.borrow().clone();
+            _ = self.leave.subscribe().wait_for(Option::is_some).await;
+            let leave = || self.leave.borrow().clone();
             if leave().is_some_and(|it| it.is_urgent) { sleep(SHORT_SILENCE) } else { silence }
                 .await;
+            self.lease.wait().await;
             leave().unwrap_or_default()
         };
         tokio::select! {
@@ -278,5 +288,15 @@ mod tests {
         assert!(began.elapsed() < Duration::from_secs(3));
         let spaces = body.skip(1).take_until(sleep(Duration::from_secs(3))).count().await;
         assert!(spaces > 3, "{spaces}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_status_goes_out_early_before_the_lease_is_confirmed() {
+        let early = Early::default();
+        early.leave.send_replace(Some(Leave::default()));
+        let mut answer = Box::pin(early.clone().answer(std::future::pending().boxed()));
+        assert!(timeout(10 * SILENCE, &mut answer).await.is_err());
+        early.note_lease_confirmed();
+        assert!(timeout(SPACE_PAUSE, answer).await.unwrap().status().is_success());
     }
 }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use futures::future::ready;
+use futures::future::{join, ready};
 use futures::{FutureExt, TryFutureExt};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
@@ -271,7 +271,7 @@ impl Server {
     }
 
     /// Fails if no such request can be served now, whoever sent it.
-    async fn admit(&self, is_for_writing: bool, may_answer_early: bool) -> S3Result<Admitted<'_>> {
+    async fn admit(&self, is_for_writing: bool, confirms_first: bool) -> S3Result<Admitted<'_>> {
         let behind = || match self.starting.get().and_then(|store| store.why_closed()) {
             Some(why) => Failure::Network(format!("{CATCHING_UP}, and is closed because {why}")),
             None => Failure::unconfirmed(CATCHING_UP),
@@ -283,7 +283,7 @@ impl Server {
             return if is_for_writing { Err(errors::read_only()) } else { Ok((open, pass, None)) };
         }
         let question = open.0.store.leadership.ask_for_lease().await?;
-        if may_answer_early {
+        if confirms_first {
             question.confirmed().await?;
         }
         Ok((open, pass, Some(question)))
@@ -326,13 +326,18 @@ impl Server {
             && request.uri().path() == "/"
             && parameter(request.uri(), "access-keys").is_some();
         let is_for_writing = asks_if_ready || !(request.method().is_safe() || revokes);
-        // An early status is an answer too, so a call that may give one waits for the lease first.
         let may_answer_early =
             request.method() == Method::POST || request.headers().contains_key("x-amz-copy-source");
         if !may_answer_early {
             request.extensions_mut().remove::<Early>();
         }
-        let (open, _pass, question) = match self.admit(is_for_writing, may_answer_early).await {
+        // Such a call waits for the lease first, so that it can still be refused. A completion ends
+        // an upload whose client is waiting for a receipt, and so begins at once as a put does.
+        let completes =
+            request.method() == Method::POST && parameter(request.uri(), "uploadId").is_some();
+        let (early, confirms_first) =
+            (request.extensions().get::<Early>().cloned(), may_answer_early && !completes);
+        let (open, _pass, question) = match self.admit(is_for_writing, confirms_first).await {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 Box::pin(self.refusals.attribute(request, &self.signatures)).await;
@@ -343,9 +348,16 @@ impl Server {
         let may_write = !request.method().is_safe();
         let work = Box::pin(self.carry_out(open, request)).inspect(|_| Stage::Other.end());
         let Some(question) = question else { return work.await };
+        let allow_early = async {
+            if let Some(early) = early
+                && Box::pin(question.upholds_work()).await.is_ok()
+            {
+                early.note_lease_confirmed();
+            }
+        };
         let outcome = match may_write {
-            true => question.beside_write(work, may_have_written).await,
-            false => question.beside_read(work).await,
+            true => join(question.beside_write(work, may_have_written), allow_early).await.0,
+            false => join(question.beside_read(work), allow_early).await.0,
         };
         Stage::Lease.end();
         outcome?

@@ -61,14 +61,14 @@ impl LeaseQuestion<'_> {
     }
 
     /// Does a read, and holds its outcome back until the lease is confirmed.
-    pub async fn beside_read<T>(self, read: impl Future<Output = T>) -> Result<T, Failure> {
+    pub async fn beside_read<T>(&self, read: impl Future<Output = T>) -> Result<T, Failure> {
         Ok(try_join(read.map(Ok), self.upholds_work()).await?.0)
     }
 
     /// The same for a write. Once it `may_have_written` it cannot be refused, so it waits for as
     /// long as the confirmation takes.
     pub async fn beside_write<T>(
-        self,
+        &self,
         write: impl Future<Output = T>,
         may_have_written: impl FnOnce(&T) -> bool,
     ) -> Result<T, Failure> {
@@ -81,7 +81,7 @@ impl LeaseQuestion<'_> {
     }
 
     /// Reads allow for one window that has closed unheard, and a frozen gateway can miss more.
-    async fn upholds_work(&self) -> Result<(), Failure> {
+    pub async fn upholds_work(&self) -> Result<(), Failure> {
         self.confirmed().await?;
         (self.leadership.window() <= self.window.after(1)).then_some(()).ok_or_else(unsure)
     }
