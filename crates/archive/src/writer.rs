@@ -126,6 +126,24 @@ impl Writer {
         Ok(())
     }
 
+    /// Takes all the bytes, with the hasher that they have been through. If they make one piece, they
+    /// are neither copied nor hashed again.
+    pub async fn write_whole(
+        &mut self,
+        bytes: Vec<u8>,
+        hashed: &blake3::Hasher,
+    ) -> Result<(), SaveError> {
+        let size_bytes = bytes.len();
+        let is_whole = self.checksum.count() == 0 && size_bytes as u64 == self.missing_bytes;
+        if !is_whole || size_bytes > self.archive.segment_bytes() {
+            return self.write(&bytes).await;
+        }
+        self.begin_piece().await?;
+        (self.buffer, self.checksum) = (bytes, hashed.clone());
+        self.advance(size_bytes);
+        Ok(())
+    }
+
     /// Takes the bytes that are missing from a file, or all that it has. Each piece is read straight
     /// into its buffer and hashed, on another thread.
     pub async fn write_file<E>(&mut self, file: File) -> Result<(), E>

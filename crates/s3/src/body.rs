@@ -278,7 +278,7 @@ impl Api {
     ) -> S3Result<Received> {
         let caller = Caller::of(&request.extensions)?;
         let _enrolment =
-            staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
+            staging.takes_room().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
         let (body, _ration) = self.open_body(request, body, expected).await?;
         Stage::Admission.end();
         let Expected { size_bytes, digests } = expected;

@@ -1,8 +1,8 @@
 //! Staging a stream of bytes, and working out their checksums.
 //!
-//! That costs about 3 s a GB, so for a body that goes to the disk it is done on other threads, where
+//! That costs about 3 s a GB, so for all but a small body it is done on other threads, where
 //! it holds up no other request. They are given whatever arrived while they were last at work. So a
-//! fast client causes few wake-ups, and nothing of a stalled one stays in memory.
+//! fast client causes few wake-ups, and no frame of a stalled one is kept.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -99,7 +99,7 @@ pub(crate) async fn take_in(
 impl Intake {
     async fn add(self, frames: Arc<[Bytes]>) -> Result<Self, Failure> {
         let (Self { mut md5, mut rest }, same_frames) = (self, frames.clone());
-        let is_on_disk = rest.staging.is_on_disk();
+        let is_large = rest.staging.takes_room();
         let hash = move || {
             same_frames.iter().for_each(|frame| md5.update(frame));
             md5
@@ -112,7 +112,7 @@ impl Intake {
             }
             Ok::<_, Failure>(rest)
         };
-        let (md5, rest) = match is_on_disk {
+        let (md5, rest) = match is_large {
             true => tokio::join!(daemon::blocking(hash), daemon::blocking(stage)),
             false => (hash(), stage()),
         };

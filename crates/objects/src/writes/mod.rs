@@ -609,7 +609,7 @@ impl Writes {
                 self.archive.bulk_writer(tenant, body.size_bytes)
             } else {
                 match self.archive.writer_that_waits(is_patient, tenant, body.size_bytes) {
-                    Err(SaveError::Busy) if body.is_on_disk() => {
+                    Err(SaveError::Busy) if body.takes_room() => {
                         self.archive.next_writer(tenant, body.size_bytes).await
                     }
                     writer => writer?,

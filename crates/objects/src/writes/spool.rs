@@ -24,8 +24,12 @@ use super::arrivals::Arrival;
 use super::backlog::Queued;
 use crate::failure::Failure;
 
-/// A body up to this size stays in memory.
+/// A body up to this size stays in memory, and takes no room in the spool.
 const SMALL_BYTES: u64 = 64 << 10;
+/// So that it need not wait for a disk, a put up to this size stays in memory too while all such bodies
+/// fit in [`HELD_BYTES`]. It takes its room in the spool all the same, so no limit depends on that.
+const MAX_HELD_BYTES: u64 = 16 << 20;
+const HELD_BYTES: u64 = 128 << 20;
 /// Left free, so that a receipt can always be recorded.
 const CATALOGUE_RESERVE_BYTES: u64 = 256 << 20;
 /// A sender that finds no room for one part in this many of the disk is crowded out by others.
@@ -42,13 +46,16 @@ pub(super) struct Spool {
     passing: Quota,
     /// The same bytes, with those of keys with limits counted as their tenants'.
     passing_by_tenant: Quota,
+    /// Those of them that are in memory.
+    held: Quota,
 }
 
 /// A body on its way in. Dropping it leaves nothing behind.
 #[derive(Default)]
 pub struct Staging {
-    /// All of a small body.
+    /// All of a body that is not on the disk.
     memory: Vec<u8>,
+    held: Option<Box<Hold>>,
     disk: Option<(std::fs::File, Passing)>,
     size_bytes: u64,
     hasher: Box<blake3::Hasher>,
@@ -73,6 +80,7 @@ pub struct Staged {
 
 enum Place {
     Memory(Vec<u8>),
+    Held(Box<(Vec<u8>, blake3::Hasher, Hold)>),
     Passing(Passing),
     /// The catalogue knows its file.
     Part(PartId),
@@ -92,6 +100,12 @@ struct Passing {
     room: [Permit; 2],
 }
 
+/// What a body takes that is in memory although it is not small.
+struct Hold {
+    _memory: Permit,
+    _room: [Permit; 2],
+}
+
 impl Spool {
     /// Removes the bodies that an earlier run left on their way in, and keeps the parts.
     pub(crate) fn open(data_dir: &Path, shared_dir: &Path) -> io::Result<Self> {
@@ -106,7 +120,8 @@ impl Spool {
                 std::fs::remove_dir_all(path)?;
             }
         }
-        Ok(Self { own, folder, passing: Quota::default(), passing_by_tenant: Quota::default() })
+        let (passing, passing_by_tenant, held) = Default::default();
+        Ok(Self { own, folder, passing, passing_by_tenant, held })
     }
 
     /// Makes room for a body that will be saved at once.
@@ -115,9 +130,20 @@ impl Spool {
         sender: Sender<'_>,
         size_bytes: u64,
     ) -> Result<Staging, Failure> {
-        let staging = match size_bytes {
-            0..=SMALL_BYTES => Staging::default(),
-            _ => self.stage_in(&self.own, sender, size_bytes, 0).await?,
+        let in_memory = |held| Staging {
+            memory: Vec::with_capacity(size_bytes as usize),
+            held,
+            ..Staging::default()
+        };
+        let staging = if size_bytes <= SMALL_BYTES {
+            Staging::default()
+        } else {
+            let room = self.take_room(&self.own, sender, size_bytes, 0)?;
+            let fits = |own, total| size_bytes <= MAX_HELD_BYTES && is_fair(own, total, HELD_BYTES);
+            match self.held.hold(sender.tenant, size_bytes, fits) {
+                Some(_memory) => in_memory(Some(Hold { _memory, _room: room }.into())),
+                None => Staging::on_disk(&self.own, room).await?,
+            }
         };
         Ok(Staging { sha256: Some(sha2::Sha256::new()), ..staging })
     }
@@ -129,16 +155,17 @@ impl Spool {
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
-        self.stage_in(&self.folder, sender, size_bytes, kept_bytes).await
+        let room = self.take_room(&self.folder, sender, size_bytes, kept_bytes)?;
+        Ok(Staging::on_disk(&self.folder, room).await?)
     }
 
-    async fn stage_in(
+    fn take_room(
         &self,
         folder: &Path,
         sender: Sender<'_>,
         size_bytes: u64,
         kept_bytes: u64,
-    ) -> Result<Staging, Failure> {
+    ) -> Result<[Permit; 2], Failure> {
         let room = room_in(folder)?;
         let mut tenant_bytes = 0;
         let counted = self.passing_by_tenant.hold(sender.tenant, size_bytes, |own, _| {
@@ -162,10 +189,7 @@ impl Spool {
                 || is_modest && is_fair(claim, total, room)
         };
         let held = self.passing.hold(limited_key.unwrap_or(sender.tenant), size_bytes, fits);
-        let room = [held.ok_or(refusal)?, counted];
-        let folder = folder.to_owned();
-        let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
-        Ok(Staging { disk: Some((file, Passing { path, room })), ..Staging::default() })
+        Ok([held.ok_or(refusal)?, counted])
     }
 
     /// Durably keeps a body that was staged on the disk, as a part of an upload. It goes on counting
@@ -178,14 +202,21 @@ impl Spool {
         let Place::Passing(Passing { path, room }) = body.place else {
             return Err(io::Error::other("only a body on the disk can be kept"));
         };
-        File::open(&path).await?.sync_all().await?;
-        let folder = self.folder_of(part.upload);
-        fs::create_dir_all(&folder).await?;
         let file = Spooled { part, sending: rand::random_range(1..=i64::MAX) };
-        path.persist(self.path_of(file))?;
-        File::open(folder).await?.sync_all().await?;
-        File::open(&self.folder).await?.sync_all().await?;
-        Ok((file, room))
+        let (kept, folder, spool) =
+            (self.path_of(file), self.folder_of(part.upload), self.folder.clone());
+        let keep = move || {
+            let bytes = std::fs::File::open(&path)?;
+            std::fs::create_dir_all(&folder)?;
+            // Nothing names it yet. Moved first, it takes one commit of a file system's journal and not two.
+            path.persist(&kept)?;
+            let sync = |folder| std::fs::File::open(folder)?.sync_all();
+            // Another part may have made the folder, and not yet synced that.
+            let synced =
+                bytes.sync_all().and_then(|()| [folder, spool].into_iter().try_for_each(sync));
+            synced.inspect_err(|_| _ = std::fs::remove_file(kept))
+        };
+        daemon::blocking(keep).await.map(|()| (file, room))
     }
 
     pub(crate) async fn has_part(
@@ -295,11 +326,18 @@ impl Writes {
 }
 
 impl Staging {
-    pub fn is_on_disk(&self) -> bool {
-        self.disk.is_some()
+    async fn on_disk(folder: &Path, room: [Permit; 2]) -> io::Result<Self> {
+        let folder = folder.to_owned();
+        let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
+        Ok(Self { disk: Some((file, Passing { path, room })), ..Self::default() })
     }
 
-    /// It blocks, if the body is on the disk.
+    /// Whether it is a part, or too large to be taken in on a thread that runs tasks.
+    pub fn takes_room(&self) -> bool {
+        self.disk.is_some() || self.held.is_some()
+    }
+
+    /// It blocks, if the body [takes room](Self::takes_room).
     pub fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         self.hasher.update(bytes);
         self.sha256.iter_mut().for_each(|hasher| hasher.update(bytes));
@@ -312,8 +350,12 @@ impl Staging {
     }
 
     pub fn finish(self) -> Staged {
-        let place = self.disk.map_or(Place::Memory(self.memory), |(_, file)| Place::Passing(file));
         let blake3 = Checksum(self.hasher.finalize().into());
+        let place = match (self.disk, self.held) {
+            (Some((_, file)), _) => Place::Passing(file),
+            (None, Some(hold)) => Place::Held((self.memory, *self.hasher, *hold).into()),
+            (None, None) => Place::Memory(self.memory),
+        };
         let sha256 = self.sha256.map(|hasher| Sha256(hasher.finalize().into()));
         Staged {
             place,
@@ -347,18 +389,21 @@ impl Staged {
         }
     }
 
-    pub(crate) fn is_on_disk(&self) -> bool {
+    pub(crate) fn takes_room(&self) -> bool {
         !matches!(self.place, Place::Memory(_))
     }
 
     /// Hands the bytes over, and makes sure that the disk gave back those that it was given.
     pub(crate) async fn copy_to(self, writer: &mut Writer) -> Result<(), Failure> {
-        match &self.place {
-            Place::Memory(bytes) => writer.write(bytes).await?,
+        match self.place {
+            Place::Memory(bytes) => writer.write(&bytes).await?,
+            Place::Held(mut held) => {
+                writer.write_whole(std::mem::take(&mut held.0), &held.1).await?
+            }
             Place::Passing(file) => copy_file(&file.path, writer).await?,
             Place::Part(_) => return Err(Failure::Damaged),
             Place::Pinned(pinned) => {
-                copy_file(pinned, writer).await?;
+                copy_file(&pinned, writer).await?;
                 // This also shows a sweep that the folder is still in use.
                 _ = fs::remove_file(pinned).await;
             }
@@ -381,4 +426,31 @@ fn missing(error: io::Error) -> Failure {
 
 async fn copy_file(path: &Path, writer: &mut Writer) -> Result<(), Failure> {
     writer.write_file(File::open(path).await.map_err(missing)?.into_std().await).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn puts_of_a_few_mib_stay_in_memory_within_a_tenant_s_share_and_then_use_the_disk() {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), &Authority::default());
+        let spool = Spool::open(folder.path(), folder.path()).unwrap();
+        let stage = async |tenant, size_bytes| {
+            spool.stage(Sender { tenant, authority }, size_bytes).await.unwrap().finish()
+        };
+        let is_held = |body: &Staged| matches!(body.place, Place::Held(_));
+        assert!(!is_held(&stage("lab", MAX_HELD_BYTES + 1).await));
+        let mut bodies = Vec::new();
+        for tenant in ["lab", "lab", "lab", "lab", "lab", "other"] {
+            bodies.push(stage(tenant, MAX_HELD_BYTES).await);
+        }
+        assert_eq!(
+            Vec::from_iter(bodies.iter().map(is_held)),
+            [true, true, true, true, false, true]
+        );
+        assert_eq!(spool.passing.total(), 6 * MAX_HELD_BYTES);
+        bodies.clear();
+        assert_eq!((spool.passing.total(), spool.held.total()), (0, 0));
+    }
 }
