@@ -48,7 +48,8 @@ impl Premises {
         }
         if let Some((seen, checksums)) = &self.new_bytes
             && let Some(later) = newest.filter(|newest| newest > seen)
-            && let Some(claim) = versions::claim(db, later)?
+            // A version whose record has rotted can still be replaced.
+            && let Ok(Some(claim)) = versions::claim(db, later)
             && claim.entry.parts().iter().map(|part| &part.checksum).eq(checksums)
         {
             return Ok(Some(Turn::Stale));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use metadata::checksum::Scheme;
+use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind, Metadata};
 use protocol::{
@@ -10,7 +11,7 @@ use protocol::{
 };
 
 use super::sql::{Db, Row, all, all_rows, decoded, encoded, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, buckets};
+use super::{Catalogue, CatalogueError, Result, buckets, locks};
 
 /// A bucket's short name, and a key in it.
 pub(crate) type Key<'a> = (i64, &'a [u8]);
@@ -31,6 +32,8 @@ pub struct Version {
     pub tagged_by: Serial,
     /// See [`Term`].
     pub ends: Window,
+    /// Its lock, if that was read with it and nothing puts it in doubt. See [`Catalogue::lock`].
+    pub sure_lock: Option<Lock>,
 }
 
 /// The window until which a version is known to last. Anyone may have renewed it since.
@@ -46,9 +49,19 @@ impl Catalogue {
         self.check_settled(&name.bucket, Some(&name.key)).await?;
         let name = name.clone();
         let ages = id.map_or((i64::MIN, 0), |id| (-id.0, -id.0));
-        let read =
-            move |db: Db| history(db, &name, ages, 1)?.pop().map_or(Ok(None), |it| load(db, it));
-        self.db.read(read).await
+        let has_locks = self.has_table_of_locks().await?;
+        let read = move |db: Db| {
+            let found = history(db, &name, ages, 1)?.pop().map_or(Ok(None), |it| load(db, it))?;
+            let file = found.as_ref().filter(|it| has_locks && it.file().is_some());
+            // A lock that has rotted fails only those who ask for it.
+            let lock = file.and_then(|it| locks::newest(db, it.id).ok());
+            Ok((found, lock))
+        };
+        let (found, lock) = self.db.read(read).await?;
+        let is_sure =
+            |(set_by, lock): &_| !self.predates_a_loss(*set_by) && !self.doubts_lock(*set_by, lock);
+        let sure_lock = lock.filter(is_sure).map(|(_, lock)| lock);
+        Ok(found.map(|found| Version { sure_lock, ..found }))
     }
 
     /// When each of the key's last few files before this one was written. Concurrent writes
@@ -166,8 +179,10 @@ pub(crate) fn hides_any(db: Db, (bucket, key): Key, version: Serial) -> Result<b
 /// A key's versions between two ages, newest first.
 pub(crate) fn history(db: Db, name: &Name, ages: (i64, i64), limit: i64) -> Result<Vec<Term>> {
     let sql = "SELECT -age, ends FROM versions
-               WHERE bucket = ?1 AND key = ?2 AND age BETWEEN ?3 AND ?4 ORDER BY age LIMIT ?5";
-    let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), ages.0, ages.1, limit);
+               WHERE bucket = (SELECT id FROM buckets WHERE tenant = ?1 AND name = ?2)
+                   AND key = ?3 AND age BETWEEN ?4 AND ?5 ORDER BY age LIMIT ?6";
+    let Name { bucket, key } = name;
+    let params = (&bucket.tenant, &bucket.name, key.as_bytes(), ages.0, ages.1, limit);
     all(db, sql, params, term)
 }
 
@@ -207,7 +222,14 @@ pub(crate) fn term(row: &Row) -> Result<Term> {
 /// `None` if it has just been forgotten, at the end of its term.
 pub(crate) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Version>> {
     let found = tagged_claim(db, id)?;
-    Ok(found.map(|(claim, metadata, tagged_by)| Version { id, metadata, claim, tagged_by, ends }))
+    Ok(found.map(|(claim, metadata, tagged_by)| Version {
+        id,
+        metadata,
+        claim,
+        tagged_by,
+        ends,
+        sure_lock: None,
+    }))
 }
 
 pub(crate) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {

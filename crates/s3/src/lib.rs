@@ -119,15 +119,23 @@ impl Api {
 
     /// The caller's bucket of this name, which must exist and be within the caller's scope.
     async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
+        let bucket = self.bucket_in_scope(request, name)?;
+        self.check_exists(&bucket).await.map(|()| bucket)
+    }
+
+    fn bucket_in_scope<T>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
         let caller = Caller::of(&request.extensions)?;
         // The request's document, if it has one, has been read since it was let in.
         self.store.accounts.check_authority(&caller.authority)?;
-        let bucket = caller.bucket(name)?;
-        if !self.store.reads.has_bucket(&bucket).await? {
+        caller.bucket(name)
+    }
+
+    async fn check_exists(&self, bucket: &Bucket) -> S3Result {
+        if !self.store.reads.has_bucket(bucket).await? {
             self.store.reads.check_whole()?;
             return Err(Failure::NoSuchBucket.into());
         }
-        Ok(bucket)
+        Ok(())
     }
 
     async fn name<T: Sync>(
@@ -136,8 +144,14 @@ impl Api {
         bucket: &str,
         key: &str,
     ) -> S3Result<Name> {
+        let name = self.name_in_scope(request, bucket, key)?;
+        self.check_exists(&name.bucket).await.map(|()| name)
+    }
+
+    /// The same, whether or not the bucket exists.
+    fn name_in_scope<T>(&self, request: &S3Request<T>, bucket: &str, key: &str) -> S3Result<Name> {
         Caller::of(&request.extensions)?.check_covers(bucket, key)?;
-        Ok(self.bucket(request, bucket).await?.key(key))
+        Ok(self.bucket_in_scope(request, bucket)?.key(key))
     }
 }
 

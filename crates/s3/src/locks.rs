@@ -58,8 +58,10 @@ impl Api {
         if caller.is_anonymous() {
             return Ok(shown);
         }
-        let Lock { retention, legal_hold, .. } =
-            self.store.reads.lock_for_a_read(found.version).await?;
+        let Lock { retention, legal_hold, .. } = match found.sure_lock {
+            Some(lock) => lock,
+            None => self.store.reads.lock_for_a_read(found.version).await?,
+        };
         let mode = retention.map(|it| it.mode.name().to_owned());
         let until = retention.map(|it| text_of(&timestamp(it.until)));
         let values = [mode, until, legal_hold.then(|| "ON".to_owned())];

@@ -11,6 +11,7 @@ use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use metadata::checksum::Checksum;
 use metadata::encryption::{Cipher, CustomerKey};
+use metadata::lock::Lock;
 use metadata::names::{Name, Serial};
 use metadata::{File, Kind};
 use objects::{Failure, Stage, Version};
@@ -39,6 +40,8 @@ pub(crate) struct Found {
     pub(crate) claim: Claim,
     /// The lab's key, once that has [opened](Found::open) it.
     pub(crate) key: Option<CustomerKey>,
+    /// See [`Version::sure_lock`].
+    pub(crate) sure_lock: Option<Lock>,
     /// The window until which it is sure to last.
     ends: Window,
     /// Why its tags may have been changed without the catalogue's knowing.
@@ -57,9 +60,14 @@ struct Selection<'a> {
 macro_rules! describe {
     ($api:expr, $request:expr, $output:ident) => {{
         let input = &$request.input;
-        let name = $api.name(&$request, &input.bucket, &input.key).await?;
+        let name = $api.name_in_scope(&$request, &input.bucket, &input.key)?;
+        let found = $api.find(&name, input.version_id.as_deref()).await;
+        // A bucket exists for as long as it lists a file.
+        if found.is_err() || input.version_id.is_some() {
+            $api.check_exists(&name.bucket).await?;
+        }
         let key = encryption::key_of(&$request)?;
-        let found = $api.find(&name, input.version_id.as_deref()).await?.open(key)?;
+        let found = found?.open(key)?;
         let conditions = Conditions {
             matching: &input.if_match,
             not_matching: &input.if_none_match,
@@ -172,7 +180,7 @@ impl Api {
             return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
         };
         let unsure_tags = self.store.reads.check_tags(&found).err();
-        let Version { id, metadata, claim, ends, .. } = found;
+        let Version { id, metadata, claim, ends, sure_lock, .. } = found;
         let Kind::File(file) = metadata.kind else {
             let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
             let error = wanted.map_or(Failure::NoSuchKey.into(), deletion);
@@ -184,7 +192,7 @@ impl Api {
             return Err(with_headers(error, headers.into_iter().chain(time)));
         };
         let modified = headers::timestamp(metadata.modified_ms);
-        Ok(Found { version: id, modified, file, claim, key: None, ends, unsure_tags })
+        Ok(Found { version: id, modified, file, claim, key: None, sure_lock, ends, unsure_tags })
     }
 
     /// Whether this is the file of which the client has some bytes already, if it names one. A date

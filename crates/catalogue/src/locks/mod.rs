@@ -161,7 +161,7 @@ pub(crate) fn first_in_doubt(db: Db, versions: &[Serial]) -> Result<Option<Seria
     Ok(None)
 }
 
-fn newest(db: Db, file: Serial) -> Result<(Serial, Lock)> {
+pub(crate) fn newest(db: Db, file: Serial) -> Result<(Serial, Lock)> {
     let sql = "SELECT set_by, state FROM locks WHERE file = ?1";
     let found = first(db, sql, (file.0,), |row: &Row| Ok((Serial(row.get(0)?), row.decode(1)?)))?;
     Ok(found.unwrap_or((file, Lock::default())))

@@ -252,15 +252,17 @@ impl Writes {
         mut write: Write,
         authority: &Authority,
     ) -> Result<PendingWrite, Failure> {
-        let contention = Contention::begin();
+        let (contention, mut is_first_try) = (Contention::begin(), true);
         loop {
             self.check_level()?;
-            let priced = self.price(write, authority.clone()).await?;
+            let priced = self.price(write, authority.clone(), is_first_try).await?;
             match self.start(priced).await? {
                 Start::Begun(pending) => return Ok(pending),
                 Start::Stale(again) => write = *again,
             }
-            contention.pause().await?;
+            if !std::mem::take(&mut is_first_try) {
+                contention.pause().await?;
+            }
         }
     }
 
@@ -317,7 +319,12 @@ impl Writes {
         Ok(premises)
     }
 
-    async fn price(&self, mut write: Write, authority: Authority) -> Result<Priced, Failure> {
+    async fn price(
+        &self,
+        mut write: Write,
+        authority: Authority,
+        is_first_try: bool,
+    ) -> Result<Priced, Failure> {
         let asked_lock = write.kind.file().map(|file| file.lock).unwrap_or_default();
         let mut premises = Box::pin(self.prepare(&mut write, &authority)).await?;
         let (fingerprint, asked) = (write.fingerprint(&premises), write.condition.clone());
@@ -339,7 +346,13 @@ impl Writes {
             Content::Copy(source) => self.reusable(source).await,
             // Looking for the same bytes takes time, which would tell a write-only key of them.
             Content::Staged(bodies) if kind.file().is_some_and(|it| it.depositor.is_none()) => {
-                Box::pin(self.first_sending(&name, bodies, &mut premises)).await
+                // Few files are resent, so none is looked for until its turn has found one.
+                let newest =
+                    if is_first_try { Ok(None) } else { self.catalogue.version(&name, None).await };
+                match newest {
+                    Ok(newest) => Box::pin(self.first_sending(newest, bodies, &mut premises)).await,
+                    Err(_) => None,
+                }
             }
             Content::Staged(_) | Content::None | Content::DeletionId(_) => None,
         };

@@ -55,11 +55,10 @@ impl Writes {
     /// The pieces that a resent file can share. If there are none, `premises` notes what was seen.
     pub(super) async fn first_sending(
         &self,
-        name: &Name,
+        newest: Option<Version>,
         bodies: &[Staged],
         premises: &mut Premises,
     ) -> Option<Shared> {
-        let newest = self.catalogue.version(name, None).await.ok()?;
         let seen = newest.as_ref().map(|it| it.id).unwrap_or_default();
         let drafts = self.saved_already(newest, bodies).await;
         if drafts.is_none() {
