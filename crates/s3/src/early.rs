@@ -199,7 +199,8 @@ mod tests {
     /// The status, the body, and whether the body came to a proper end.
     async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
         let leave = Leave::default();
-        let early = Early(watch::Sender::new(allowed.then_some(leave)));
+        let (early, _) = request();
+        early.leave.send_replace(allowed.then_some(leave));
         let refusal = async move {
             sleep(wait).await;
             s3_error!(SlowDown).to_http_response().unwrap()
@@ -222,6 +223,7 @@ mod tests {
 
     fn request() -> (Early, S3Request<()>) {
         let early = Early::default();
+        early.note_lease_confirmed();
         let mut request = S3Request {
             input: (),
             method: hyper::Method::POST,
@@ -283,7 +285,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_completion_that_waits_is_never_too_quiet_for_pyarrow() {
         let leave = Leave { is_urgent: true, ..Leave::default() };
-        let (early, began) = (Early(watch::Sender::new(Some(leave))), Instant::now());
+        let (early, began) = (request().0, Instant::now());
+        early.leave.send_replace(Some(leave));
         let body = early.answer(Box::pin(std::future::pending())).await.into_body();
         assert!(began.elapsed() < Duration::from_secs(3));
         let spaces = body.skip(1).take_until(sleep(Duration::from_secs(3))).count().await;
