@@ -1,9 +1,10 @@
 //! XML and JSON are held whole, on the way in and on the way out, so each tenant has a ration of
 //! memory for them. A request waits for its part before any of its body is read.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use daemon::lock;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::{HttpResponse, S3Result};
@@ -17,7 +18,7 @@ const EXPANSION: u64 = 64;
 
 /// One request's part of the ration, if it needs any.
 #[derive(Clone, Default)]
-pub(crate) struct Room(Arc<OnceLock<Ration>>);
+pub(crate) struct Room(Arc<Mutex<Option<Ration>>>);
 
 struct Unsent {
     document: Bytes,
@@ -41,7 +42,8 @@ impl Api {
         request: &Extensions,
     ) -> S3Result {
         if let Some(Room(room)) = request.get().filter(|_| size_bytes > 0) {
-            _ = room.set(self.documents.take(caller, size_bytes).await);
+            let ration = self.documents.take(caller, size_bytes).await;
+            lock(room).get_or_insert(ration);
             self.store.accounts.check_authority(&caller.authority)?;
         }
         Ok(())
@@ -49,9 +51,17 @@ impl Api {
 }
 
 impl Room {
+    /// Gives back what this answer does not need. It may wait a round trip for the verifiers.
+    pub(crate) fn fit(&self, response: &HttpResponse) {
+        if let Some((ration, document)) = lock(&self.0).as_mut().zip(response.body().bytes()) {
+            // It may yet be written out once more.
+            ration.shrink_to(2 * document.len() as u64);
+        }
+    }
+
     /// Keeps the room until the client has taken the answer.
     pub(crate) fn keep_for(self, response: &mut HttpResponse) {
-        if let Some(document) = self.0.get().and_then(|_| response.body().bytes()) {
+        if let Some(document) = response.body().bytes().filter(|_| lock(&self.0).is_some()) {
             *response.body_mut() = Bytes::from_owner(Unsent { document, _room: self }).into();
         }
     }

@@ -57,6 +57,16 @@ impl Default for Rations {
     }
 }
 
+impl Ration {
+    /// Gives back what a transfer of this size does not need.
+    pub(crate) fn shrink_to(&mut self, size_bytes: u64) {
+        let needed = size_bytes.max(MIN_TRANSFER_BYTES) as usize;
+        for permit in &mut self.permits {
+            permit.split(permit.num_permits().saturating_sub(needed));
+        }
+    }
+}
+
 impl Rations {
     /// Waits for the most memory that a transfer of this size can hold at once.
     pub(crate) async fn take(&self, caller: &Caller, size_bytes: u64) -> Ration {
@@ -139,6 +149,19 @@ mod tests {
             counts.push(held.len() - before);
         }
         assert_eq!(counts, [vec![64; 2], vec![1; 64], vec![0; 34]].concat());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_turn_out_short_leave_room_for_thousands_more() {
+        let (scope, key_id, authority, pace) = Default::default();
+        let caller = Caller { tenant: "lab".into(), scope, key_id, authority, pace };
+        let (rations, mut held) = (Rations::default(), Vec::new());
+        let take = || tokio::time::timeout(Duration::from_secs(1), rations.take(&caller, 4 << 20));
+        while let Ok(mut ration) = take().await {
+            ration.shrink_to(1000);
+            held.push(ration);
+        }
+        assert_eq!(held.len(), (RATION_BYTES - (4 << 20)) / MIN_TRANSFER_BYTES as usize + 1);
     }
 
     #[tokio::test(start_paused = true)]

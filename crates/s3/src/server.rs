@@ -389,10 +389,12 @@ impl Server {
             return Err(refusal);
         }
         let progress = request.extensions().get::<Arc<Progress>>().cloned().unwrap_or_default();
+        let room = request.extensions().get::<Room>().cloned().unwrap_or_default();
         let mut response = self.signatures.pass_on(request, service).await?;
         // `s3s` takes any failure to read a document for a fault of ours.
         progress.check_elements()?;
         lay_out(&mut response);
+        room.fit(&response);
         Box::pin(api.release(&visit, response)).await
     }
 }
