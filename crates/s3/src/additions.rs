@@ -164,8 +164,7 @@ impl Api {
         sealed: Option<Arc<Receipt>>,
     ) -> S3Result<S3Response<Body>> {
         // This look comes first, so that a write which lands meanwhile shows in the next.
-        let is_being_written =
-            self.store.reads.is_being_written(&self.file(request).await?).await?;
+        let is_being_written = self.store.reads.is_being_written(&self.file(request)?).await?;
         let claim = self.claim(request).await?;
         let mut response = in_json(match sealed {
             None => serde_json::to_vec(&self.store.reads.receipt(claim).await?),
@@ -182,19 +181,22 @@ impl Api {
     }
 
     async fn deletion_ids(&self, request: &S3Request<Body>) -> S3Result<Vec<DeletionId>> {
-        Ok(self.store.reads.deletion_ids(&self.file(request).await?).await?)
+        let name = self.file(request)?;
+        self.check_exists(&name.bucket).await?;
+        Ok(self.store.reads.deletion_ids(&name).await?)
     }
 
     async fn claim(&self, request: &S3Request<Body>) -> S3Result<Claim> {
         let version = parameter(&request.uri, "versionId");
-        Ok(self.find(&self.file(request).await?, version.as_deref()).await?.claim)
+        Ok(self.find_in_bucket(&self.file(request)?, version.as_deref()).await?.claim)
     }
 
-    async fn file(&self, request: &S3Request<Body>) -> S3Result<Name> {
+    /// Its bucket may not exist.
+    fn file(&self, request: &S3Request<Body>) -> S3Result<Name> {
         let path = path(&request.uri)?;
         let (bucket, key) =
             path.as_object().ok_or_else(|| s3_error!(InvalidRequest, "name a file"))?;
-        self.name(request, bucket, key).await
+        self.name_in_scope(request, bucket, key)
     }
 
     /// The bucket that a request names, with no key.

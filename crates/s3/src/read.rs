@@ -61,13 +61,8 @@ macro_rules! describe {
     ($api:expr, $request:expr, $output:ident) => {{
         let input = &$request.input;
         let name = $api.name_in_scope(&$request, &input.bucket, &input.key)?;
-        let found = $api.find(&name, input.version_id.as_deref()).await;
-        // A bucket exists for as long as it lists a file.
-        if found.is_err() || input.version_id.is_some() {
-            $api.check_exists(&name.bucket).await?;
-        }
-        let key = encryption::key_of(&$request)?;
-        let found = found?.open(key)?;
+        let found = $api.find_in_bucket(&name, input.version_id.as_deref()).await?;
+        let found = found.open(encryption::key_of(&$request)?)?;
         let conditions = Conditions {
             matching: &input.if_match,
             not_matching: &input.if_none_match,
@@ -169,6 +164,20 @@ impl Api {
         });
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
         Ok(response)
+    }
+
+    /// Like [`Api::find`], for a name whose bucket may not exist.
+    pub(crate) async fn find_in_bucket(
+        &self,
+        name: &Name,
+        version: Option<&str>,
+    ) -> S3Result<Found> {
+        let found = self.find(name, version).await;
+        // A bucket exists for as long as it lists a file.
+        if found.is_err() || version.is_some() {
+            self.check_exists(&name.bucket).await?;
+        }
+        found
     }
 
     /// The newest version of a key, or the one that is named, if it is a file.

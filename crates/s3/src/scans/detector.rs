@@ -129,8 +129,12 @@ impl Scan {
 
     /// How many upcoming files come before this one, if it is among the next few.
     fn skipped_by(&self, name: &Name) -> Option<usize> {
+        // Every read is tried on every scan, and nearly all are far from it.
+        let is_within = name.key <= self.last_listed.key
+            && name.key >= self.upcoming.front()?.key
+            && name.bucket == self.last_listed.bucket;
         let mut near = self.upcoming.iter().take(MAX_SKIP + 1);
-        (name.bucket == self.last_listed.bucket).then(|| near.position(|it| it.key == name.key))?
+        is_within.then(|| near.position(|it| it.key == name.key))?
     }
 
     /// A skip halves the streak, so that reads which fall nearby by chance cannot build one up.
