@@ -49,6 +49,10 @@ pub(super) struct LaneVotes {
     /// By index: first challenges since we started, until they are certified.
     challenges: BTreeMap<u32, Timing>,
     advance_at: Option<Instant>,
+    /// How many batches the ledger has once it has executed our last advance.
+    advanced_batches: u32,
+    /// A lab waits until the ledger's batches reach this page.
+    pub(super) awaited_page: u32,
     tip_at: Option<Instant>,
     pub(super) closed_at: Option<Instant>,
 }
@@ -71,6 +75,8 @@ impl LaneVotes {
             waiting: BTreeMap::new(),
             challenges: BTreeMap::new(),
             advance_at: None,
+            advanced_batches: 0,
+            awaited_page: 0,
             tip_at: None,
             closed_at: None,
         }
@@ -193,10 +199,15 @@ impl LaneVotes {
         slot: Duration,
         ledger: &Chain,
     ) -> Option<LockedBatches> {
-        if self.advance_at.is_some_and(|at| now < at) {
+        // Anyone may wait, so that never puts a second advance on its way beside the last.
+        let is_awaited =
+            ledger.end_page < self.awaited_page && self.advanced_batches <= ledger.batches;
+        if !is_awaited && self.advance_at.is_some_and(|at| now < at) {
             return None;
         }
-        self.beyond(ledger).inspect(|_| self.advance_at = Some(now + slot))
+        let news = self.beyond(ledger)?;
+        (self.advance_at, self.advanced_batches) = (Some(now + slot), news.end());
+        Some(news)
     }
 
     pub(super) fn tip(&mut self, now: Instant, ledger: &Chain) -> Option<Vote> {

@@ -469,6 +469,26 @@ fn a_last_batch_is_reported_at_once_and_signed_for_until_it_is_sealed() {
 }
 
 #[test]
+fn batches_that_a_lab_waits_for_are_reported_as_soon_as_the_last_report_is_executed() {
+    let mut world = World::new();
+    let certified = |world: &mut World, after, byte| {
+        let sent = world.locked(after, byte);
+        world.open(&sent, 0..3).unwrap();
+        sent
+    };
+    let first = certified(&mut world, Chain::EMPTY, 1);
+    assert_eq!(world.poll(0).len(), 1);
+    let second = certified(&mut world, first.chain, 2);
+    world.voters[0].hurry_advance(LANE);
+    assert_eq!(world.poll(0), [], "two reports were on their way");
+    world.advance(&first);
+    world.vote(0..1);
+    assert_eq!(world.ledger.lane(LANE).unwrap().chain, second.chain);
+    certified(&mut world, second.chain, 3);
+    assert_eq!(world.poll(0), [], "nobody waits for this one");
+}
+
+#[test]
 fn a_lane_that_closed_empty_leaves_the_journal() {
     let mut world = World::new();
     world.locked(Chain::EMPTY, 1);

@@ -146,6 +146,11 @@ impl Voter {
         self.lanes.get(&id)?.certified().map(|batch| batch.end_page()).max()
     }
 
+    /// The same, for a lab that waits until the ledger has them. They are reported within the slot.
+    pub fn hurry_advance(&mut self, id: LaneId) -> Option<u32> {
+        self.certified_end_page(id).inspect(|&page| self.votes(id).awaited_page = page)
+    }
+
     /// Whether we give receipt shares in a lane, though every lane on this ledger is still empty.
     pub fn is_ahead_of_empty_lanes(&self, ledger: &Ledger) -> bool {
         let votes = |lane: &Lane| self.lanes.get(&lane.terms.id);

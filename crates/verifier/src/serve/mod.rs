@@ -334,7 +334,7 @@ async fn unless_ended<T>(
 }
 
 /// A question with which a lab checks its receipt. It waits until the ledger has heard of those that we
-/// have signed in this sector, which takes up to a slot. Nodes and gateways follow lanes themselves.
+/// have signed in this sector, which we then report at once. Nodes and gateways follow lanes themselves.
 async fn after_receipts<Q: Question>(
     desk: Arc<Desk>,
     caller: PublicKey,
@@ -346,8 +346,9 @@ where
 {
     let lane = desk.shared.level_head().and_then(|head| head.ledger.lane_in(sector));
     if let Some(id) = lane.filter(|_| !desk.is_known(caller))
-        && let Some(end_page) = desk.shared.lanes.step(|voter| voter.certified_end_page(id))
+        && let Some(end_page) = desk.shared.lanes.step(|voter| voter.hurry_advance(id))
     {
+        desk.shared.lanes.vote_soon();
         let has_heard = |head: &Arc<Head>| {
             head.ledger.lane(id).is_none_or(|it| it.chain.end_page >= end_page).then_some(())
         };
