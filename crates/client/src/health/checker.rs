@@ -1,5 +1,6 @@
 //! Asking the verifiers about a file's sectors.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,16 +12,18 @@ use protocol::calls::question::{IsDecoded, Now};
 use protocol::calls::report::{Custody, CustodyOf};
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
 use protocol::{Committee, LaneId, ReplicaId, SectorId, Stale, UnixTime};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::file::{Condition, FileHealth, Footprint, ReplicaState, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
 use super::remnants::Remnants;
 use crate::{Network, NoAnswer, ReadError, Reader};
 
-const SECTORS_AT_ONCE: usize = 8;
-/// However short slots are, far verifiers need this long to say that a lane has closed.
-const LEAST_LANE_WAIT: Duration = Duration::from_secs(1);
+/// Each costs a few round trips, and a file that was sent quickly is spread over many.
+const SECTORS_AT_ONCE: usize = 128;
+const BATCHES_AT_ONCE: usize = 8;
+/// Between two questions about a ledger that has yet to hear of a receipt.
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(100);
 
 /// Tells how files are doing. A folder's files share a few sectors, so each answer is reused for
 /// one slot.
@@ -28,6 +31,8 @@ pub struct HealthChecker {
     network: Network,
     reader: Reader,
     timeout: Duration,
+    /// The verifiers' time, and when they gave it.
+    clock: Cache<(), Result<(UnixTime, Instant), NoAnswer>>,
     overall: Cache<(), Result<Option<NotProving>, NoAnswer>>,
     /// By sector, the number of segments that it must have, and who is asked.
     custody: Cache<(SectorId, u32, Asked), Result<CustodyAt, NoAnswer>>,
@@ -88,6 +93,7 @@ impl HealthChecker {
             network,
             reader,
             timeout,
+            clock: Cache::new(slot),
             overall: Cache::new(slot),
             custody: Cache::new(slot),
             decoded: Cache::new(slot),
@@ -221,20 +227,27 @@ impl HealthChecker {
         is_short: impl Fn(&T) -> bool,
     ) -> Result<T, NoAnswer> {
         let slot = self.network.genesis().profile.slot();
-        let (deadline, mut is_closed) = (Instant::now() + self.timeout + 2 * slot, false);
-        while Instant::now() < deadline {
+        let patience = self.timeout + 2 * slot;
+        let end = EndOfLane(lane);
+        let mut closing = pin!(self.network.ask_until(Committee::quorum, &end, patience));
+        let mut pause = CATCH_UP_PAUSE.min(slot);
+        loop {
             let answer = ask().await?;
-            if is_closed || !is_short(&answer) {
+            if !is_short(&answer) {
                 return Ok(answer);
             }
-            let end = EndOfLane(lane);
-            is_closed = self
-                .network
-                .ask_until(Committee::quorum, &end, slot.max(LEAST_LANE_WAIT))
-                .await
-                .is_ok();
+            if let Ok(closed) = timeout(pause, &mut closing).await {
+                closed.map_err(|_| NoAnswer::Timeout)?;
+                return ask().await;
+            }
+            pause = (pause * 2).min(slot);
         }
-        Err(NoAnswer::Timeout)
+    }
+
+    /// The verifiers' time, which is read once in a slot.
+    async fn read_clock(&self) -> Result<(UnixTime, Instant), NoAnswer> {
+        let read = async { Ok((self.network.wall_clock(self.timeout).await?, Instant::now())) };
+        self.clock.get((), read).await
     }
 
     /// An answer that predates the file's segments is asked for again.
@@ -244,13 +257,14 @@ impl HealthChecker {
         needed: u32,
         asked: Asked,
     ) -> Result<CustodyAt, NoAnswer> {
-        let ask = async |enough| match self
-            .network
-            .ask_until(enough, &CustodyOf(id), self.timeout)
-            .await?
-        {
-            Some(it) => Ok(Some((Arc::new(it), self.network.wall_clock(self.timeout).await?))),
-            None => Ok(None),
+        let ask = async |enough| {
+            let question = CustodyOf(id);
+            let (custody, (time, read)) = tokio::try_join!(
+                self.network.ask_until(enough, &question, self.timeout),
+                self.read_clock()
+            )?;
+            let now = UnixTime(time.0.saturating_add(read.elapsed().as_millis() as u64));
+            Ok(custody.map(|it| (Arc::new(it), now)))
         };
         let enough = match asked {
             Asked::OneHonest => Committee::one_honest,
@@ -276,17 +290,18 @@ impl HealthChecker {
         custody: &Custody,
         segments: &Segments,
     ) -> Result<bool, HealthError> {
-        for (index, root) in &segments.roots {
-            if self.roots(id, custody).await?.get(*index as usize) != Some(root) {
-                return Ok(false);
+        let holds_roots = async {
+            for (index, root) in &segments.roots {
+                if self.roots(id, custody).await?.get(*index as usize) != Some(root) {
+                    return Ok(false);
+                }
             }
-        }
-        for &(index, batch) in &segments.batches {
-            if !self.holds_batch(id, custody, index, batch).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+            Ok(true)
+        };
+        let batches = segments.batches.iter();
+        let batches = batches.map(|&(index, it)| self.holds_batch(id, custody, index, it).boxed());
+        let checks = Vec::from_iter([holds_roots.boxed()].into_iter().chain(batches));
+        stream::iter(checks).buffered(BATCHES_AT_ONCE).try_all(async |holds| holds).await
     }
 
     /// No node can list a segment that it has not sealed, and the root of one that is still filling
