@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use protocol::Profile;
 use rig::{BUCKET, Process, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::clients::{assert_same, for_large_files};
 use crate::gateway_faults::{catalogue, s3api};
@@ -27,6 +27,8 @@ const PUT: [&str; 3] = ["put", "file", "s3://lab/"];
 /// then stalls. It also swallows the first request for a sealed receipt.
 struct Link {
     allowance: Semaphore,
+    /// While this is true, a second part waits for the answer to the first.
+    awaits_first_part: watch::Sender<bool>,
     has_swallowed: AtomicBool,
     stalled: Notify,
 }
@@ -34,7 +36,8 @@ struct Link {
 impl Link {
     fn allowing(size_bytes: usize) -> Arc<Self> {
         let allowance = Semaphore::new(size_bytes);
-        Arc::new(Self { allowance, has_swallowed: false.into(), stalled: Notify::new() })
+        let (awaits_first_part, has_swallowed, stalled) = Default::default();
+        Arc::new(Self { allowance, awaits_first_part, has_swallowed, stalled })
     }
 
     /// Runs a command over the link. Dropping this kills it.
@@ -56,10 +59,18 @@ impl Link {
         let mut gateway = TcpStream::connect(&endpoint["http://".len()..]).await?;
         let (mut from_lab, mut to_lab) = lab.split();
         let (mut from_gateway, mut to_gateway) = gateway.split();
+        let has_first_part = AtomicBool::new(false);
         let up = async {
             let mut buffer = vec![0; 64 << 10];
             while let length @ 1.. = from_lab.read(&mut buffer).await? {
                 let bytes = &buffer[..length];
+                let is_part = |query| {
+                    bytes.starts_with(b"PUT ") && String::from_utf8_lossy(bytes).contains(query)
+                };
+                has_first_part.fetch_or(is_part("partNumber=1"), Ordering::Relaxed);
+                if is_part("partNumber=2") {
+                    _ = self.awaits_first_part.subscribe().wait_for(|awaits| !awaits).await;
+                }
                 if bytes.starts_with(b"GET ")
                     && String::from_utf8_lossy(bytes).contains("receipt=sealed")
                     && !self.has_swallowed.swap(true, Ordering::Relaxed)
@@ -75,13 +86,24 @@ impl Link {
             }
             Ok(())
         };
-        tokio::select! { ended = up => ended, ended = copy(&mut from_gateway, &mut to_lab) => ended.map(drop) }
+        let down = async {
+            let mut buffer = vec![0; 64 << 10];
+            while let length @ 1.. = from_gateway.read(&mut buffer).await? {
+                to_lab.write_all(&buffer[..length]).await?;
+                if has_first_part.load(Ordering::Relaxed) {
+                    self.awaits_first_part.send_replace(false);
+                }
+            }
+            Ok(())
+        };
+        tokio::select! { ended = up => ended, ended = down => ended }
     }
 }
 
 /// Kills `put` when its first part has been acknowledged, and half of its second has been sent.
 async fn put_and_kill(rig: &Rig) {
     let link = Link::allowing(68 * MIB);
+    link.awaits_first_part.send_replace(true);
     tokio::select! {
         ran = link.run(rig, &PUT) => panic!("it should have stalled: {}", ran.ok()),
         () = link.stalled.notified() => {}
