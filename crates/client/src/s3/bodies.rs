@@ -1,22 +1,21 @@
 //! Sending bytes, from memory or from a stretch of a file.
 
-use std::io::{self, Read, Seek, SeekFrom};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Take};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use daemon::lock;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use net::Patience;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, RequestBuilder, Response};
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
-use tokio_util::io::ReaderStream;
 
 use super::folder::open_within;
 use super::http::{PATIENCE, send};
@@ -52,21 +51,64 @@ impl Stamp {
     }
 }
 
+/// What a part's bytes hash to.
+#[derive(Clone)]
+pub(super) struct PartHashes {
+    /// What a gateway gives them as their ETag.
+    pub(super) etag: String,
+    /// Reading the file again for this takes a tenth of the time that MD5 does.
+    pub(super) blake3: blake3::Hash,
+}
+
+/// Makes [`PartHashes`]. Clones share their state, so a body can hash what it sends.
+#[derive(Clone)]
+pub(super) struct PartHasher(Arc<Mutex<(blake3::Hasher, Option<Md5>)>>);
+
+impl PartHasher {
+    pub(super) fn new(encryption: Option<&Encryption>) -> Self {
+        let md5 = encryption.is_none().then(Md5::new);
+        Self(Arc::new(Mutex::new((blake3_hasher(encryption), md5))))
+    }
+
+    fn update(&self, bytes: &[u8]) {
+        let (blake3, md5) = &mut *lock(&self.0);
+        blake3.update(bytes);
+        md5.iter_mut().for_each(|md5| md5.update(bytes));
+    }
+
+    pub(super) fn finish(&self) -> PartHashes {
+        let (blake3, md5) = &*lock(&self.0);
+        let blake3 = blake3.finalize();
+        let etag = match md5 {
+            Some(md5) => hex::encode(md5.clone().finalize()),
+            None => hex::encode(&blake3.as_bytes()[..16]),
+        };
+        PartHashes { etag, blake3 }
+    }
+}
+
+fn blake3_hasher(encryption: Option<&Encryption>) -> blake3::Hasher {
+    encryption.map_or_else(blake3::Hasher::new, |it| blake3::Hasher::new_keyed(&it.etag_key))
+}
+
 impl S3 {
-    /// With a stamp, the last bytes are held back unless the file still has it.
+    /// With a stamp, the last bytes are held back unless the file still has it. A hasher is given
+    /// exactly the bytes that are sent.
     pub(super) async fn send_range(
         &self,
         request: RequestBuilder,
         (root, path): Source<'_>,
         range: Range<u64>,
         stamp: Option<Stamp>,
+        hasher: Option<PartHasher>,
     ) -> Result<Response, S3Error> {
         let size_bytes = range.end - range.start;
         let taken_bytes = Arc::new(AtomicUsize::new(0));
         let has_changed = Arc::new(AtomicBool::new(false));
         let (counter, flag, file) = (taken_bytes.clone(), has_changed.clone(), path.to_owned());
         // An empty chunk stands for the end, which comes too early if the file has shrunk.
-        let chunks = read_range((root, path), range).await?.chain(stream::iter([Ok(Bytes::new())]));
+        let chunks = read_range((root, path), range, hasher).await?;
+        let chunks = chunks.chain(stream::iter([Ok(Bytes::new())]));
         let chunks = chunks.and_then(move |chunk| {
             let end = counter.fetch_add(chunk.len(), Ordering::Relaxed) + chunk.len();
             let is_stale = match (chunk.is_empty(), end as u64 == size_bytes) {
@@ -101,18 +143,23 @@ pub(super) async fn md5_of(source: Source<'_>, range: Range<u64>) -> Result<[u8;
     Ok(hash(source, range, Md5::new(), |md5, bytes| md5.update(bytes)).await?.finalize().into())
 }
 
-/// The ETag that a gateway gives these bytes as a part.
-pub(super) async fn etag_of(
+pub(super) async fn hashes_of(
     source: Source<'_>,
     range: Range<u64>,
     encryption: Option<&Encryption>,
-) -> Result<String, S3Error> {
-    let Some(Encryption { etag_key, .. }) = encryption else {
-        return md5_of(source, range).await.map(hex::encode);
-    };
-    let hasher = Box::new(blake3::Hasher::new_keyed(etag_key));
-    let hasher = hash(source, range, hasher, |hasher, bytes| _ = hasher.update(bytes)).await?;
-    Ok(hex::encode(&hasher.finalize().as_bytes()[..16]))
+) -> Result<PartHashes, S3Error> {
+    let hasher = PartHasher::new(encryption);
+    Ok(hash(source, range, hasher, |hasher, bytes| hasher.update(bytes)).await?.finish())
+}
+
+/// Only [`PartHashes::blake3`].
+pub(super) async fn blake3_of(
+    source: Source<'_>,
+    range: Range<u64>,
+    encryption: Option<&Encryption>,
+) -> Result<blake3::Hash, S3Error> {
+    let hasher = Box::new(blake3_hasher(encryption));
+    Ok(hash(source, range, hasher, |hasher, bytes| _ = hasher.update(bytes)).await?.finalize())
 }
 
 async fn hash<H: Send + 'static>(
@@ -123,9 +170,8 @@ async fn hash<H: Send + 'static>(
 ) -> Result<H, S3Error> {
     let (root, path) = (root.map(Path::to_owned), path.to_owned());
     let hash = move || {
-        let mut file = open_within(root.as_deref(), &path)?;
-        file.seek(SeekFrom::Start(range.start))?;
-        let (mut rest, mut buffer) = (file.take(range.end - range.start), vec![0; 64 << 10]);
+        let mut rest = open_range((root.as_deref(), &path), range)?;
+        let mut buffer = vec![0; rest.limit().min(64 << 10) as usize];
         while let length @ 1.. = rest.read(&mut buffer)? {
             update(&mut hasher, &buffer[..length]);
         }
@@ -143,12 +189,24 @@ pub(super) async fn read_whole((root, path): Source<'_>) -> Result<Vec<u8>, S3Er
 async fn read_range(
     (root, path): Source<'_>,
     range: Range<u64>,
-) -> Result<ReaderStream<Take<File>>, S3Error> {
+    hasher: Option<PartHasher>,
+) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>, S3Error> {
     let (root, path) = (root.map(Path::to_owned), path.to_owned());
-    let opened = daemon::blocking(move || open_within(root.as_deref(), &path)).await;
-    let mut file = File::from(opened.map_err(unreadable)?);
-    file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
-    Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BYTES))
+    let rest = daemon::blocking(move || open_range((root.as_deref(), &path), range)).await;
+    Ok(stream::try_unfold((rest.map_err(unreadable)?, hasher), |(mut rest, hasher)| {
+        daemon::blocking(move || {
+            let mut chunk = Vec::with_capacity(READ_BYTES);
+            rest.by_ref().take(READ_BYTES as u64).read_to_end(&mut chunk)?;
+            hasher.iter().for_each(|hasher| hasher.update(&chunk));
+            Ok((!chunk.is_empty()).then(|| (chunk.into(), (rest, hasher))))
+        })
+    }))
+}
+
+fn open_range((root, path): Source<'_>, range: Range<u64>) -> io::Result<Take<File>> {
+    let mut file = open_within(root, path)?;
+    file.seek(SeekFrom::Start(range.start))?;
+    Ok(file.take(range.end - range.start))
 }
 
 pub(super) fn unreadable(error: io::Error) -> S3Error {
@@ -159,7 +217,7 @@ pub(super) fn unreadable(error: io::Error) -> S3Error {
 mod tests {
     use std::future::pending;
 
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpSocket;
     use tokio::time::advance;
 
@@ -197,7 +255,7 @@ mod tests {
         };
         let s3 = S3::new(&url, Credentials::new("key", "secret")).unwrap();
         tokio::select! {
-            sent = s3.send_range(s3.http.put(&url), (None, file.path()), 0..FILE_BYTES as u64, None) => sent.map(drop),
+            sent = s3.send_range(s3.http.put(&url), (None, file.path()), 0..FILE_BYTES as u64, None, None) => sent.map(drop),
             () = gateway => panic!("a silent gateway was waited for without end"),
         }
     }

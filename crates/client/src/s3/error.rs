@@ -49,6 +49,9 @@ pub enum S3Error {
          may now have the bytes that it had before: try again once it is no longer being written"
     )]
     Changed,
+    /// A part's ETag is not that of the bytes that were sent, so its upload was not completed.
+    #[error("the gateway received other bytes than were sent: check the link to it, and try again")]
+    Garbled,
     /// The name has a file under a key of the lab's, which the upload would leave off.
     #[error(
         "its name is saved with SSE-C, and `put` would add a copy that needs no key and cannot be \

@@ -3,23 +3,24 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
 use rusty_s3::{Method, S3Action};
 use serde::Deserialize;
 
-use super::bodies::{Stamp, etag_of};
+use super::bodies::{PartHasher, PartHashes, Stamp, blake3_of, hashes_of};
 use super::http::{document, outcome, parse_xml};
 use super::{Reached, S3Error, SIGNATURE_LIFE, Upload};
 
 pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
 /// Of all files together. One connection cannot fill a long link, and waits while its part is synced.
 pub(super) const PARTS_AT_ONCE: usize = 4;
+/// Of one file. Hashing them is limited by the memory's speed or the disk's.
+const CHECKS_AT_ONCE: usize = 8;
 /// S3's limit.
 const MAX_PARTS: u64 = 10_000;
 /// Each part that is sent counts as progress, so without a limit a caller would never give up.
@@ -50,11 +51,12 @@ pub(super) struct Multipart {
     /// The parts that the gateway had then, which may be of another file.
     found: Etags,
     /// Those that it is known to have of this one.
-    confirmed: Mutex<Etags>,
+    confirmed: Mutex<Parts>,
 }
 
 /// By the parts' numbers.
 type Etags = BTreeMap<u16, String>;
+type Parts = BTreeMap<u16, PartHashes>;
 
 impl Upload<'_> {
     /// After a failure the parts stay with the gateway, for the next attempt.
@@ -112,24 +114,31 @@ impl Upload<'_> {
         let done_bytes = AtomicU64::new(done.iter().map(|(_, it)| it.end - it.start).sum());
         let send = async |(number, range): (u16, Range<u64>)| {
             let part_bytes = range.end - range.start;
-            let (etag, reached): (_, fn(u64) -> Reached) = match found.get(&number) {
-                Some(etag) if self.matches(range.clone(), etag).await? => {
-                    (etag.clone(), Reached::Found)
-                }
-                _ => (self.send_part(id, number, range).await?, Reached::Sent),
+            let kept = match found.get(&number) {
+                Some(etag) => self.hashes_if_sent(range.clone(), etag).await?,
+                None => None,
             };
-            lock(confirmed).insert(number, etag);
+            let (hashes, reached): (_, fn(u64) -> Reached) = match kept {
+                Some(hashes) => (hashes, Reached::Found),
+                None => (self.send_part(id, number, range).await?, Reached::Sent),
+            };
+            lock(confirmed).insert(number, hashes);
             report(reached(done_bytes.fetch_add(part_bytes, Ordering::Relaxed) + part_bytes));
             Ok::<_, S3Error>(())
         };
-        // The first part goes alone, since it is how another command recognises this upload.
-        let mut missing = missing.into_iter();
-        try_join_all(missing.next().map(send)).await?;
+        // If the gateway turns one part down, those on their way still save the next attempt time.
+        let refusal = OnceLock::new();
+        let send = async |part| match send(part).await {
+            Err(error @ S3Error::Answered { .. }) => refusal.set(error).or(Ok(())),
+            sent => sent,
+        };
+        let missing = missing.into_iter().take_while(|_| refusal.get().is_none());
         stream::iter(missing).map(Ok).try_for_each_concurrent(PARTS_AT_ONCE, send).await?;
+        refusal.into_inner().map_or(Ok(()), Err)?;
 
-        let etags = lock(confirmed).clone();
-        self.check_whole(*size_bytes, &etags).await?;
-        let etags = etags.values().map(String::as_str);
+        let parts = lock(confirmed).clone();
+        self.check_whole(*size_bytes, &parts).await?;
+        let etags = parts.values().map(|part| part.etag.as_str());
         let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
         let request = self.sparing(s3.http.post(complete.sign(SIGNATURE_LIFE)));
         let parts = complete.body().map_err(|_| S3Error::Malformed)?;
@@ -138,12 +147,14 @@ impl Upload<'_> {
 
     /// The parts were read at different times, so they are saved as one file only if the file has
     /// them all at once.
-    async fn check_whole(&self, size_bytes: u64, etags: &Etags) -> Result<(), S3Error> {
+    async fn check_whole(&self, size_bytes: u64, parts: &Parts) -> Result<(), S3Error> {
         let stamp = Stamp::of(self.path)?;
-        let parts = stream::iter(ranges(size_bytes).zip(etags.values()));
-        let checks = parts.map(|(range, etag)| self.matches(range, etag));
+        let checks = stream::iter(ranges(size_bytes).zip(parts.values())).map(|(range, sent)| {
+            let now = blake3_of((self.root, self.path), range, self.encryption.as_ref());
+            now.map_ok(|now| now == sent.blake3)
+        });
         let is_whole = stamp.size_bytes == size_bytes
-            && checks.buffer_unordered(PARTS_AT_ONCE).try_all(async |matches| matches).await?;
+            && checks.buffer_unordered(CHECKS_AT_ONCE).try_all(async |matches| matches).await?;
         if is_whole { stamp.check_unchanged(self.path) } else { Err(S3Error::Changed) }
     }
 
@@ -157,15 +168,21 @@ impl Upload<'_> {
         Ok(Multipart { id, is_taken_up: true, size_bytes, found, confirmed: Mutex::default() })
     }
 
-    /// Returns the part's ETag.
-    async fn send_part(&self, id: &str, number: u16, range: Range<u64>) -> Result<String, S3Error> {
+    async fn send_part(
+        &self,
+        id: &str,
+        number: u16,
+        range: Range<u64>,
+    ) -> Result<PartHashes, S3Error> {
         let Self { s3, bucket, key, path, .. } = self;
         let _turn = s3.part_turns.acquire().await.expect("it is never closed");
         let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
         let request = s3.request(reqwest::Method::PUT, part, &self.with_key(&[]));
-        let sent = s3.send_range(request, (self.root, path), range, None).await?;
+        let hasher = PartHasher::new(self.encryption.as_ref());
+        let sent = s3.send_range(request, (self.root, path), range, None, Some(hasher.clone()));
+        let (sent, hashes) = (sent.await?, hasher.finish());
         let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
-        Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
+        with_etag(hashes, etag.ok_or(S3Error::Malformed)?).ok_or(S3Error::Garbled)
     }
 
     /// Credit that ran out midway would leave many parts sent, and no file.
@@ -191,7 +208,7 @@ impl Upload<'_> {
         Ok(Multipart { id, is_taken_up: false, size_bytes, found, confirmed })
     }
 
-    /// An unfinished upload to this name that starts as this file does. Any other is left alone.
+    /// An unfinished upload to this name whose earliest part is this file's. Any other is left alone.
     async fn left_off(&self, size_bytes: u64) -> Result<Option<(String, Etags)>, S3Error> {
         let query = [("prefix", self.key), ("uploads", "")];
         let url = self.s3.sign(Method::Get, self.bucket.base_url().clone(), &query);
@@ -201,8 +218,9 @@ impl Upload<'_> {
                 Err(error) if error.has_code("NoSuchUpload") => continue,
                 taken => taken?,
             };
-            if let (Some(etag), Some(first)) = (taken.get(&1), ranges(size_bytes).next())
-                && self.matches(first, etag).await?
+            if let Some((earliest, etag)) = taken.first_key_value()
+                && let Some((_, range)) = (1..).zip(ranges(size_bytes)).find(|it| it.0 == *earliest)
+                && self.hashes_if_sent(range, etag).await?.is_some()
             {
                 return Ok(Some((begun.upload_id, taken)));
             }
@@ -225,11 +243,20 @@ impl Upload<'_> {
         }
     }
 
-    /// A part's ETag is a hash of it. It is the gateway's word, so the receipt is checked as well.
-    async fn matches(&self, range: Range<u64>, etag: &str) -> Result<bool, S3Error> {
-        let ours = etag_of((self.root, self.path), range, self.encryption.as_ref()).await?;
-        Ok(ours == etag.trim_matches('"'))
+    /// The hashes of these bytes of the file, if they are those of a part with this ETag.
+    async fn hashes_if_sent(
+        &self,
+        range: Range<u64>,
+        etag: &str,
+    ) -> Result<Option<PartHashes>, S3Error> {
+        let ours = hashes_of((self.root, self.path), range, self.encryption.as_ref()).await?;
+        Ok(with_etag(ours, etag))
     }
+}
+
+/// A part's ETag is a hash of it. It is the gateway's word, so the receipt is checked as well.
+fn with_etag(ours: PartHashes, etag: &str) -> Option<PartHashes> {
+    (ours.etag == etag.trim_matches('"')).then(|| PartHashes { etag: etag.into(), ..ours })
 }
 
 fn ranges(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
@@ -238,3 +265,6 @@ fn ranges(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
         .step_by(part_bytes as usize)
         .map(move |start| start..size_bytes.min(start + part_bytes))
 }
+
+#[cfg(test)]
+mod tests;

@@ -112,7 +112,7 @@ impl<'a> Upload<'a> {
             let bytes = read_whole((self.root, path)).await?;
             s3.send_body(request, bytes.len() as u64, bytes.into()).await
         } else {
-            s3.send_range(request, (self.root, path), 0..size_bytes, Some(stamp)).await
+            s3.send_range(request, (self.root, path), 0..size_bytes, Some(stamp), None).await
         };
         match sent {
             Err(error) if error.has_code("BadDigest") => {
