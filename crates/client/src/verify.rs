@@ -1,9 +1,9 @@
 //! Checking a receipt offline, with nothing but the network's key.
 
 use std::collections::{HashSet, VecDeque};
-use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::mem::take;
+use std::slice;
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
@@ -15,8 +15,9 @@ use sha2::Digest;
 
 const CERTIFICATES_REMEMBERED: usize = 4096;
 /// The most threads that check one file.
-const MAX_THREADS: usize = 8;
-const READ_BYTES: u64 = 1 << 20;
+const MAX_THREADS: usize = 16;
+/// This much stays in a core's own cache through the passes over it.
+const READ_BYTES: u64 = 256 << 10;
 
 /// Why a receipt shows nothing.
 #[derive(Debug, thiserror::Error)]
@@ -88,7 +89,7 @@ impl Checker {
             .try_for_each(|placed| check_piece(receipt, &placed, &self.network))?;
         let Some(spill) = &claim.spill else { return Ok(()) };
         let placed = claim.placed_pieces().skip(pieces - spill.pieces.len());
-        DataCheck::of_parts(receipt, std::slice::from_ref(spill), placed)
+        DataCheck::of_parts(receipt, slice::from_ref(spill), placed)
             .check_all(&codec::encode(&claim.entry)[..])
             .map_err(|_| VerifyError::Entry)
     }
@@ -99,29 +100,46 @@ impl Checker {
         DataCheck::new(receipt)?.check_all(data)
     }
 
-    /// As [`verify_with_data`], for a file that has just been opened. Its parts are checked on
-    /// several threads, unless a SHA-256 of the whole is stated too.
-    pub fn verify_with_file(&self, receipt: &Receipt, file: &File) -> Result<(), VerifyError> {
-        let (entry, found) = (&receipt.claim.entry, file.metadata()?);
-        let parts = entry.parts();
-        if parts.len() < 2 || entry.label.sha256.is_some() || !found.is_file() {
-            return self.verify_with_data(receipt, file);
+    /// As [`verify_with_data`], for bytes that `read_from` gives from any offset on. Several threads
+    /// take the parts in order, unless a SHA-256 of the whole is stated too.
+    pub fn verify_with_ranges<R: Read>(
+        &self,
+        receipt: &Receipt,
+        read_from: impl Fn(u64) -> R + Sync,
+    ) -> Result<(), VerifyError> {
+        let (entry, parts) = (&receipt.claim.entry, receipt.claim.entry.parts());
+        if parts.len() < 2 || entry.label.sha256.is_some() {
+            return self.verify_with_data(receipt, read_from(0));
         }
         self.verify(receipt)?;
         let (mut pieces, mut offset) = (receipt.claim.placed_pieces(), 0);
+        let mut waiting = VecDeque::new();
+        for part in parts {
+            waiting.push_back((
+                part,
+                Vec::from_iter(pieces.by_ref().take(part.pieces.len())),
+                offset,
+            ));
+            offset += part.size_bytes();
+        }
+        let waiting = Mutex::new(waiting);
+        let next = || lock(&waiting).pop_front();
+        let work = || {
+            while let Some((part, pieces, start)) = next() {
+                let check = DataCheck::of_parts(receipt, slice::from_ref(part), pieces.into_iter());
+                let bytes = read_from(start).take(part.size_bytes());
+                check.check_all(bytes).inspect_err(|_| lock(&waiting).clear())?;
+            }
+            Ok::<_, VerifyError>(())
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         std::thread::scope(|scope| {
-            let start = |parts| {
-                let check = DataCheck::of_parts(receipt, parts, &mut pieces);
-                let size_bytes = check.pieces.iter().map(|it| u64::from(it.piece.size_bytes)).sum();
-                let stretch = ReadAt { file, offset }.take(size_bytes);
-                offset += size_bytes;
-                scope.spawn(move || check.check_all(stretch))
-            };
-            let threads =
-                Vec::from_iter(parts.chunks(parts.len().div_ceil(MAX_THREADS)).map(start));
+            let threads = (0..parts.len().min(cores).min(MAX_THREADS)).map(|_| scope.spawn(work));
+            let threads = Vec::from_iter(threads);
             threads.into_iter().try_for_each(|it| it.join().expect("a check does not panic"))
         })?;
-        ensure(file.metadata()?.len() == offset, VerifyError::OtherBytes)
+        let beyond = read_from(offset).take(1).read_to_end(&mut Vec::new())?;
+        ensure(beyond == 0, VerifyError::OtherBytes)
     }
 
     /// Checks that the network signed it, and that it names three distinct nodes.
@@ -137,18 +155,6 @@ impl Checker {
         }
         let [a, b, c] = certified.statement.replicas.map(|replica| replica.node);
         ensure(a != b && b != c && c != a, VerifyError::NotThreeNodes)
-    }
-}
-
-/// Reads on from an offset, without moving the file's own, which threads share.
-struct ReadAt<'a> {
-    file: &'a File,
-    offset: u64,
-}
-
-impl Read for ReadAt<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
     }
 }
 
@@ -193,9 +199,13 @@ pub struct DataCheck<'a> {
     receipt: &'a Receipt,
     /// The pieces still to come. They have been verified, so none is larger than a segment.
     pieces: VecDeque<PlacedPiece<'a>>,
-    /// What has arrived of the first of them.
+    /// How much of the first of them has arrived.
+    arrived_bytes: usize,
+    /// The ciphertext of that, if the piece shares its batch.
     buffer: Vec<u8>,
-    /// Of the current part, up to the buffer.
+    /// Its hash, if not.
+    batch: blake3::Hasher,
+    /// Of the current part so far.
     checksum: blake3::Hasher,
     /// A part with no pieces has no bytes to trigger the check of its checksum.
     empty_parts_match: bool,
@@ -220,7 +230,9 @@ impl<'a> DataCheck<'a> {
         Self {
             receipt,
             pieces: pieces.take(parts.iter().map(|part| part.pieces.len()).sum()).collect(),
+            arrived_bytes: 0,
             buffer: Vec::new(),
+            batch: blake3::Hasher::new(),
             checksum: blake3::Hasher::new(),
             empty_parts_match: empty_parts.all(|part| blake3::hash(&[]) == part.checksum.0),
             sha256: None,
@@ -231,13 +243,13 @@ impl<'a> DataCheck<'a> {
     pub fn update(&mut self, mut bytes: &[u8]) -> Result<(), VerifyError> {
         self.sha256.iter_mut().for_each(|(_, hasher)| hasher.update(bytes));
         while let Some(&placed) = self.pieces.front() {
-            let missing = placed.piece.size_bytes as usize - self.buffer.len();
+            let missing = placed.piece.size_bytes as usize - self.arrived_bytes;
             let Some((last, rest)) = bytes.split_at_checked(missing) else {
-                self.buffer.extend_from_slice(bytes);
+                self.absorb(&placed, bytes);
                 return Ok(());
             };
-            self.buffer.extend_from_slice(last);
-            self.check_buffer(&placed)?;
+            self.absorb(&placed, last);
+            self.check_piece(&placed)?;
             self.pieces.pop_front();
             bytes = rest;
         }
@@ -246,7 +258,7 @@ impl<'a> DataCheck<'a> {
 
     /// How many of the last bytes are of a piece that is not whole yet. All before them have passed.
     pub fn unchecked_bytes(&self) -> usize {
-        self.buffer.len()
+        self.arrived_bytes
     }
 
     /// Succeeds only if exactly the file's bytes were given.
@@ -257,13 +269,37 @@ impl<'a> DataCheck<'a> {
         ensure(is_true, VerifyError::OtherBytes)
     }
 
-    fn check_buffer(&mut self, placed: &PlacedPiece) -> Result<(), VerifyError> {
-        let plain = std::mem::take(&mut self.buffer);
-        self.checksum.update(&plain);
-        let encrypted = placed.part.key.encrypt_piece(placed.number, plain);
-        ensure(is_piece(self.receipt, placed, &encrypted), VerifyError::OtherBytes)?;
+    /// Takes bytes of the first piece.
+    fn absorb(&mut self, placed: &PlacedPiece, plain: &[u8]) {
+        self.checksum.update(plain);
+        self.buffer.extend_from_slice(plain);
+        self.encrypt_last(placed, plain.len());
+    }
+
+    /// A piece that is its whole batch is hashed at once, so that it needs no room.
+    fn encrypt_last(&mut self, placed: &PlacedPiece, count: usize) {
+        let start = self.buffer.len() - count;
+        placed.part.key.apply(placed.number, self.arrived_bytes as u32, &mut self.buffer[start..]);
+        self.arrived_bytes += count;
+        if placed.proof.within.is_none() {
+            self.batch.update(&self.buffer);
+            self.buffer.clear();
+        }
+    }
+
+    fn check_piece(&mut self, placed: &PlacedPiece) -> Result<(), VerifyError> {
+        let padding = self.arrived_bytes.next_multiple_of(CHUNK_BYTES) - self.arrived_bytes;
+        self.buffer.resize(self.buffer.len() + padding, 0);
+        self.encrypt_last(placed, padding);
+        let is_piece = match &placed.proof.within {
+            None => take(&mut self.batch).finalize() == placed.batch.0,
+            Some(within) => is_within(self.receipt, placed, within, &self.buffer),
+        };
+        ensure(is_piece, VerifyError::OtherBytes)?;
+        self.buffer.clear();
+        self.arrived_bytes = 0;
         if placed.number + 1 == placed.part.pieces.len() {
-            let checksum = std::mem::take(&mut self.checksum).finalize();
+            let checksum = take(&mut self.checksum).finalize();
             ensure(checksum == placed.part.checksum.0, VerifyError::OtherBytes)?;
         }
         Ok(())
@@ -279,10 +315,7 @@ impl<'a> DataCheck<'a> {
     }
 }
 
-fn is_piece(receipt: &Receipt, placed: &PlacedPiece, encrypted: &[u8]) -> bool {
-    let Some(within) = &placed.proof.within else {
-        return DataRoot::of(encrypted) == placed.batch;
-    };
+fn is_within(receipt: &Receipt, placed: &PlacedPiece, within: &Within, encrypted: &[u8]) -> bool {
     receipt.certificate(&placed.proof.place).is_some_and(|certified| {
         let segment_bytes = certified.statement.segment_bytes as usize;
         let batch = placed.proof.place.batch(placed.batch, segment_bytes);

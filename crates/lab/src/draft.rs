@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::future::pending;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -12,15 +13,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::s3::Stamp;
-use futures::{Stream, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use itertools::Itertools;
 use protocol::Receipt;
 use rustix::fs::{AtFlags, OFlags, openat, renameat, unlinkat};
+use tokio::sync::{mpsc, watch};
 
 use super::attributes::Attributes;
 use super::goal::Goal;
+use super::growing::Growing;
 use super::progress::Share;
-use super::receipt::check_file_with_key;
 use crate::options::check_replaceable;
 use crate::output::note;
 
@@ -28,6 +30,12 @@ const PREFIX: &str = ".lanternvault-";
 const SUFFIX: &str = ".part";
 /// The smallest hole that common file systems make.
 const BLOCK_BYTES: usize = 4096;
+/// How many may wait for a write. A gateway's have up to 400 KB, and a node's a few megabytes.
+const CHUNKS_AHEAD: usize = 8;
+
+#[derive(Debug, thiserror::Error)]
+#[error("what arrived fails its check and was not kept; try again")]
+struct Wrong;
 
 pub(super) struct Draft<'a> {
     goal: &'a Path,
@@ -71,7 +79,7 @@ impl<'a> Draft<'a> {
         let folder = place.make_folder().with_context(|| cannot_write(goal))?;
         let attributes = Attributes::in_receipt(receipt);
         let flags =
-            OFlags::WRONLY | OFlags::CREATE | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            OFlags::RDWR | OFlags::CREATE | OFlags::APPEND | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         // A private file is private from its first byte, and a second attempt can always write to it.
         let mode = attributes.permissions().map_or(0o666, |mode| mode | 0o600);
         let file = openat(&folder, name_of(&path), flags, mode.into()).map(File::from);
@@ -94,50 +102,89 @@ impl<'a> Draft<'a> {
             .with_context(|| cannot_write(self.goal))
     }
 
-    pub(super) async fn extend(
+    /// Appends the rest of the file, and checks and syncs it meanwhile. It is thrown away if it fails
+    /// its check.
+    pub(super) async fn fill(
         &mut self,
-        bytes: impl Stream<Item = Result<Bytes>>,
+        rest: impl Stream<Item = Result<Bytes>>,
+        receipt: &Receipt,
+        goal: &Goal<'_>,
         share: &Share<'_>,
     ) -> Result<()> {
-        let mut bytes = pin!(bytes);
-        while let Some(chunk) = bytes.try_next().await? {
-            if self.size_bytes + chunk.len() as u64 > self.whole_bytes {
-                self.discard()?;
-                bail!("more arrived than its receipt is for, so it was not kept; try again");
-            }
-            let (file, start) = (self.file.clone(), self.size_bytes);
-            let appended = daemon::blocking(move || append_with_holes(&file, start, &chunk)).await;
-            self.size_bytes = appended.with_context(|| cannot_write(self.goal))?;
-            share.reach(self.size_bytes);
+        let (grown, size) = watch::channel(self.size_bytes);
+        let growing = Growing { file: self.file.clone(), size };
+        let goal_path = self.goal;
+        let synced = growing.sync().map(|it| it.with_context(|| cannot_write(goal_path)));
+        let checked = growing.check(receipt, goal.checker, goal.key).map(|it| it.context(Wrong));
+        // A download that breaks off fails before its check can.
+        let filled = tokio::try_join!(self.append(rest, grown, share), synced, checked);
+        if filled.as_ref().is_err_and(|error| error.is::<Wrong>()) {
+            self.discard()?;
         }
+        filled.map(drop)
+    }
+
+    /// More arrives while each write is under way.
+    async fn append(
+        &mut self,
+        bytes: impl Stream<Item = Result<Bytes>>,
+        grown: watch::Sender<u64>,
+        share: &Share<'_>,
+    ) -> Result<()> {
+        let (arrived, mut unwritten) = mpsc::channel(CHUNKS_AHEAD);
+        let receive = async move {
+            let mut bytes = pin!(bytes);
+            while let Some(chunk) = bytes.next().await {
+                let is_broken = chunk.is_err();
+                if arrived.send(chunk).await.is_err() || is_broken {
+                    break;
+                }
+            }
+            drop(arrived);
+            pending().await
+        };
+        let write = async {
+            let mut chunks = Vec::new();
+            while unwritten.recv_many(&mut chunks, CHUNKS_AHEAD).await > 0 {
+                let (whole, broken): (Vec<Bytes>, Vec<_>) = chunks.drain(..).partition_result();
+                self.write(whole).await?;
+                grown.send_replace(self.size_bytes);
+                share.reach(self.size_bytes);
+                broken.into_iter().try_for_each(Err)?;
+            }
+            Ok(())
+        };
+        tokio::select! { written = write => written, never = receive => never }
+    }
+
+    async fn write(&mut self, chunks: Vec<Bytes>) -> Result<()> {
+        let more_bytes: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        if self.size_bytes + more_bytes > self.whole_bytes {
+            self.discard()?;
+            bail!("more arrived than its receipt is for, so it was not kept; try again");
+        }
+        let (file, start) = (self.file.clone(), self.size_bytes);
+        let append =
+            move || chunks.iter().try_fold(start, |at, it| append_with_holes(&file, at, it));
+        self.size_bytes =
+            daemon::blocking(append).await.with_context(|| cannot_write(self.goal))?;
         Ok(())
     }
 
-    /// Gives the file its name if it passes its check, and throws it away if not. `replaced` is the
-    /// stamp that the file of that name had when it was judged, if there was one.
+    /// Gives its name to a file that [`Self::fill`] has passed. `replaced` is the stamp that the file
+    /// of that name had when it was judged, if there was one.
     pub(super) async fn finish(
         self,
         receipt: Receipt,
         goal: &Goal<'_>,
         replaced: Option<Stamp>,
     ) -> Result<Receipt> {
-        let file = self.file.clone();
-        let (synced, checked) = tokio::join!(
-            daemon::blocking(move || file.sync_all()),
-            check_file_with_key(receipt, goal.checker, &self.path, goal.key)
-        );
-        synced.with_context(|| cannot_write(self.goal))?;
-        if checked.is_err() {
-            self.discard()?;
-        }
-        let receipt =
-            checked.context("what arrived fails its check and was not kept; try again")?;
         if let Err(error) = goal.check_accepted(&receipt, Some(&self.path)).await {
             self.discard()?;
             return Err(error);
         }
         let file = &*self.file;
-        // The check and the renaming both go by name.
+        // The renaming goes by name.
         let [written, named] = [file.metadata()?, self.path.symlink_metadata()?];
         ensure!(
             (written.dev(), written.ino()) == (named.dev(), named.ino()),

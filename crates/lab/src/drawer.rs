@@ -30,6 +30,7 @@ use super::kept::{
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::retry::despite_proxy_errors;
 use super::tenants::{Owner, PIN, describe, leave_unpinned, pinned, tenant_of};
+use super::unsynced::{Unsynced, existing_part};
 use crate::options::{read_json, write_json};
 use crate::output::note;
 
@@ -66,6 +67,7 @@ pub(super) struct Drawer {
     network: NetworkKey,
     /// When this command began.
     opened: SystemTime,
+    unsynced: Arc<Unsynced>,
 }
 
 /// The same, as one tenant's record of what its gateway must show.
@@ -143,22 +145,24 @@ impl DrawerOption {
         let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
-        Ok(Drawer { folder, checker: Checker::new(network), network, opened: SystemTime::now() })
+        let (checker, opened) = (Checker::new(network), SystemTime::now());
+        Ok(Drawer { folder, checker, network, opened, unsynced: Arc::default() })
     }
 
     pub(super) fn open(&self, network: NetworkKey) -> Result<Drawer> {
         let drawer = self.find(network)?;
+        drawer.unsynced.add(&drawer.folder, existing_part(&drawer.folder));
         make_private(&drawer.folder).with_context(|| cannot_keep(&drawer.folder))?;
         Ok(drawer)
     }
 
     pub(super) fn open_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
-        self.open(network).and_then(|_| self.find_own(network))
+        self.own(self.open(network)?)
     }
 
     /// Fails where [`Self::open_own`] or the keeping of a receipt would, and makes no folder.
     pub(super) fn rehearse_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
-        let drawer = self.find_own(network)?;
+        let drawer = self.own(self.find(network)?)?;
         let folder = std::path::absolute(&drawer.folder)?;
         let nearest = folder.ancestors().find(|path| path.symlink_metadata().is_ok());
         // The dot makes it fail for what is not a folder.
@@ -167,8 +171,7 @@ impl DrawerOption {
         Ok(drawer)
     }
 
-    fn find_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
-        let drawer = self.find(network)?;
+    fn own(&self, drawer: Drawer) -> Result<OwnDrawer> {
         let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
         let (lone_marks, top_ranks) = Default::default();
         Ok(OwnDrawer { drawer, owner: Arc::new(owner), lone_marks, top_ranks })
@@ -288,14 +291,14 @@ impl OwnDrawer {
             self.rank_first(receipt, &path).with_context(|| cannot_keep(&self.folder))?;
         }
         if !is_checked {
-            make_mark(&unchecked).with_context(|| cannot_keep(&self.folder))?;
+            self.make_mark(&unchecked).with_context(|| cannot_keep(&self.folder))?;
         }
         self.keep(receipt, &path)?;
         if !is_stale {
             self.overrule(receipt, &path, own)?;
         }
         if is_checked && unchecked.is_file() {
-            fs::remove_file(unchecked).with_context(|| cannot_keep(&self.folder))?;
+            self.remove_mark(&unchecked).with_context(|| cannot_keep(&self.folder))?;
         }
         Ok(Some(path))
     }
@@ -333,10 +336,12 @@ impl OwnDrawer {
         let mark = || {
             let marks = deletion_marks().into_iter().chain([SUPERSEDED, DELETING].map(Into::into));
             let marks = marks.map(|mark| path.with_extension(mark));
-            marks.filter(|mark| !stood && mark.is_file()).try_for_each(fs::remove_file)?;
+            marks
+                .filter(|mark| !stood && mark.is_file())
+                .try_for_each(|it| self.remove_mark(&it))?;
             let versions = own.iter().flat_map(|own| own.versions_beside(receipt));
             let mut later = versions.filter(|it| it.0 > receipt.claim.entry.label.version);
-            later.try_for_each(|(_, path)| make_mark(&path.with_extension(SUPERSEDED)))
+            later.try_for_each(|(_, path)| self.make_mark(&path.with_extension(SUPERSEDED)))
         };
         mark().with_context(|| cannot_keep(&self.folder))
     }
@@ -360,7 +365,7 @@ impl OwnDrawer {
 
     /// The same for an `rm` that has yet to learn which version it hid, so that its id must stay.
     pub(super) fn note_answer(&self, own: &Own) -> Result<()> {
-        make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))
+        self.make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))
     }
 
     /// The same for an `rm` that had no answer, given the version that [`hidden_by_attempt`] found.
@@ -380,7 +385,7 @@ impl OwnDrawer {
             let marked = mark.metadata().and_then(|it| it.modified());
             if version < saved.claim.entry.label.version && marked.is_ok_and(|it| it < self.opened)
             {
-                _ = fs::remove_file(mark);
+                _ = self.remove_mark(&mark);
             }
         }
     }
@@ -392,7 +397,7 @@ impl OwnDrawer {
         version: u64,
         tenant: &TenantId,
     ) -> Result<()> {
-        make_mark(&self.path_of_version(file, version, tenant).with_extension(DELETED))
+        self.make_mark(&self.path_of_version(file, version, tenant).with_extension(DELETED))
             .with_context(|| cannot_keep(&self.folder))
     }
 
@@ -462,6 +467,7 @@ impl Drawer {
     /// A new receipt is safe from a power cut only after [`Self::sync`], which does thousands at once.
     /// A gateway chooses version numbers, so reusing one must not replace the lab's own receipt.
     fn write(&self, receipt: &Receipt, path: &Path) -> Result<()> {
+        self.unsynced.add(path, &self.folder);
         let label = &receipt.claim.entry.label;
         let folder = path.parent().unwrap_or(&self.folder);
         let kept = read_json::<Receipt>(path, "a receipt").ok();
@@ -504,9 +510,28 @@ impl Drawer {
         self.write(receipt, &self.path_for(receipt)).and_then(|()| self.sync())
     }
 
+    /// Makes an empty file, unless it is there.
+    fn make_mark(&self, path: &Path) -> io::Result<()> {
+        self.unsynced.add(path, &self.folder);
+        if path.is_file() {
+            return Ok(());
+        }
+        path.parent().map_or(Ok(()), make_private)?;
+        File::create(path).map(drop)
+    }
+
+    fn remove_mark(&self, path: &Path) -> io::Result<()> {
+        self.unsynced.add(path, &self.folder);
+        fs::remove_file(path)
+    }
+
+    /// Has [`Self::sync`] also sync the name of a file that was fetched to `destination` or into it.
+    pub(super) fn sync_name_too(&self, file: &Path, destination: &Path) {
+        file.parent().inspect(|it| self.unsynced.add(it, destination.parent().unwrap_or(it)));
+    }
+
     pub(super) fn sync(&self) -> Result<()> {
-        let synced = File::open(&self.folder).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
-        synced.with_context(|| cannot_keep(&self.folder))
+        self.unsynced.sync(&self.folder).with_context(|| cannot_keep(&self.folder))
     }
 
     /// What the receipts of the same tenant say of this one's file.
@@ -529,6 +554,7 @@ impl Drawer {
         let path = self.path_of_hash(receipt)?;
         let folder = path.parent().unwrap_or(&self.folder);
         make_private(folder).with_context(|| cannot_keep(folder))?;
+        self.unsynced.add(folder, &self.folder);
         write_json(&path, hashed)
     }
 
@@ -579,15 +605,6 @@ pub(super) fn filed_as(place: &Place) -> PathBuf {
     };
     let parts = [place.bucket.as_str()].into_iter().chain(place.key.split_terminator('/'));
     parts.map(|part| name(&part.replace('/', "_"))).collect()
-}
-
-/// Makes an empty file, unless it is there.
-fn make_mark(path: &Path) -> io::Result<()> {
-    if path.is_file() {
-        return Ok(());
-    }
-    path.parent().map_or(Ok(()), make_private)?;
-    File::create(path).map(drop)
 }
 
 fn make_private(folder: &Path) -> io::Result<()> {

@@ -168,6 +168,7 @@ impl Get {
                         .right_stream())
                 };
                 let (done, shown) = self.deliver(shown, rest, &goal, &transfer, share).await?;
+                drawer.sync_name_too(&path, &self.path);
                 let mut kept = None;
                 if self.may_keep(&shown, own, &path, &transfer).await {
                     kept = accept(&drawer, &shown, own, &s3).await?;
@@ -250,6 +251,7 @@ impl Get {
             let goal = self.goal(&path, own.as_ref(), Route::Nodes(&reader), &transfer);
             let (done, receipt) =
                 self.deliver(receipt.clone(), rest, &goal, &transfer, share).await?;
+            drawer.sync_name_too(&path, &self.path);
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| drawer.keep_given(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
@@ -411,12 +413,14 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     if draft.size_bytes > 0 {
         share.skip(draft.size_bytes);
     }
-    if draft.size_bytes < size_bytes {
-        let mut cipher = key.cipher(&receipt, draft.size_bytes)?;
-        let plaintext =
-            |bytes: Bytes| cipher.as_mut().map_or(bytes.clone(), |it| it.applied_to(&bytes).into());
-        draft.extend(rest(draft.size_bytes).await?.map_ok(plaintext), &share).await?;
-    }
+    let mut cipher = key.cipher(&receipt, draft.size_bytes)?;
+    let plaintext =
+        |bytes: Bytes| cipher.as_mut().map_or(bytes.clone(), |it| it.applied_to(&bytes).into());
+    let rest = match draft.size_bytes < size_bytes {
+        true => Some(rest(draft.size_bytes).await?),
+        false => None,
+    };
+    draft.fill(stream::iter(rest).flatten().map_ok(plaintext), &receipt, goal, &share).await?;
     Ok((Done::Fetched, draft.finish(receipt, goal, replaced).await?))
 }
 

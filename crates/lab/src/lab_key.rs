@@ -23,8 +23,8 @@ pub(super) struct LabKey {
     sse_c_key_file: Option<CustomerKey>,
 }
 
-/// The ciphertext of a file on the disk.
-pub(super) struct Encrypting(pub(super) File, pub(super) Cipher);
+/// A file's bytes as they are saved, which is as ciphertext if there is a cipher.
+pub(super) struct Encrypting<R>(pub(super) R, pub(super) Option<Cipher>);
 
 impl LabKey {
     pub(super) fn is_named(&self) -> bool {
@@ -60,20 +60,28 @@ impl LabKey {
 
     /// For a file's bytes from this offset on. `None` if the file needs no key.
     pub(super) fn cipher(&self, receipt: &Receipt, offset_bytes: u64) -> Result<Option<Cipher>> {
-        let parts = encrypted_parts(&receipt.claim.entry.label);
-        if parts.is_empty() {
-            return Ok(None);
+        Ok(self.ciphers(receipt)?(offset_bytes))
+    }
+
+    /// The same for any offset.
+    pub(super) fn ciphers(&self, receipt: &Receipt) -> Result<impl Fn(u64) -> Option<Cipher>> {
+        let (parts, mut needed) = (encrypted_parts(&receipt.claim.entry.label), None);
+        if !parts.is_empty() {
+            let key = self.sse_c_key_file.as_ref();
+            let key =
+                key.context("it was saved with SSE-C, so name its key with --sse-c-key-file")?;
+            ensure!(parts.iter().all(|it| key.opens(it)), "it was saved with another SSE-C key");
+            needed = Some(key);
         }
-        let key = self.sse_c_key_file.as_ref();
-        let key = key.context("it was saved with SSE-C, so name its key with --sse-c-key-file")?;
-        ensure!(parts.iter().all(|part| key.opens(part)), "it was saved with another SSE-C key");
-        Ok(Some(Cipher::new(key, &parts, offset_bytes)))
+        Ok(move |offset_bytes| needed.map(|key| Cipher::new(key, &parts, offset_bytes)))
     }
 }
 
-impl Read for Encrypting {
+impl<R: Read> Read for Encrypting<R> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.0.read(bytes).inspect(|&count| self.1.apply(&mut bytes[..count]))
+        let count = self.0.read(bytes)?;
+        self.1.iter_mut().for_each(|cipher| cipher.apply(&mut bytes[..count]));
+        Ok(count)
     }
 }
 

@@ -4,11 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
+use futures::future::{OptionFuture, try_join, try_maybe_done};
 use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt, TenantId};
 use tokio::sync::{RwLock, Semaphore, SemaphorePermit};
@@ -112,17 +114,35 @@ impl Put {
         self.key.check_sendable(&s3)?;
         let drawer =
             if self.dry_run { drawer.rehearse_own(network) } else { drawer.open_own(network) }?;
-        let reached = first_answer(async || s3.account().await).await;
-        let mut tenant = None;
-        if reached.is_ok() {
-            tenant = drawer.check_account(despite_outages(async || s3.account().await).await)?;
+        let verifiers = trust.visit()?;
+        ensure!(verifiers.is_some() || !self.wait_sealed, NO_PROOFS);
+        // Far verifiers take several round trips to answer, so they are asked beside the gateway.
+        let upkeep = tokio::spawn(OptionFuture::from(verifiers.map(Upkeep::new)));
+        let upkeep = async { upkeep.await?.transpose().context(NO_VERIFIERS) };
+        let account = match first_answer(async || s3.account().await).await {
+            // If the verifiers are down too, that is the cause to name.
+            Err(error) => return upkeep.await.and(Err(error.into())),
+            Ok(Err(error)) if error.is_refusal() => {
+                despite_outages(async || s3.account().await).await
+            }
+            Ok(answer) => answer,
+        };
+        let tenant = drawer.check_account(account)?;
+        let mut upkeep = pin!(try_maybe_done(upkeep));
+        if self.selection.is_standard_input() {
+            // What is read from it cannot be given back.
+            upkeep.as_mut().await?;
         }
-        let upkeep = Upkeep::if_named(trust).await.context(NO_VERIFIERS)?;
-        // If the verifiers are down too, that is the cause to name.
-        reached?;
-        ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
-        let bounds = self.selection.bounds()?;
-        let Walked { files, failures, _input } = self.selection.files(&s3).await?;
+        let survey = async {
+            let (bounds, walked) = (self.selection.bounds()?, self.selection.files(&s3).await?);
+            if !self.dry_run {
+                despite_outages(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
+            }
+            Ok((bounds, walked))
+        };
+        let ((), (bounds, Walked { files, failures, _input })) =
+            try_join(upkeep.as_mut(), survey).await?;
+        let upkeep = upkeep.take_output().flatten();
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let own = drawer.own(place).despite_damage();
         if self.dry_run {
@@ -132,7 +152,6 @@ impl Put {
         }
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = Transfer::new(&drawer.checker, sizes, out);
-        despite_outages(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let is_scarce = may_run_out(&s3, &files).await;
         let putting = Putting {
             own,
@@ -179,6 +198,14 @@ impl Put {
         }
         Ok(())
     }
+}
+
+/// Runs both at once. The second's failure counts only if the first succeeds.
+async fn first_then(
+    first: impl Future<Output = Result<()>>,
+    second: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    try_join(first, async { Ok(second.await) }).await?.1
 }
 
 /// Whether a file in parts might have to share too little credit with other files.
@@ -259,24 +286,32 @@ impl Putting {
         despite_outages(put).await?;
         drop(paying);
         let checking = self.checks.take(*size_bytes).await;
-        let receipt = self.check_file(place.receipt_despite_outages(s3).await?, path).await;
-        let receipt = receipt.context(match Stamp::of(path) {
+        let shown = place.receipt_despite_outages(s3).await?;
+        let not_saved = || match Stamp::of(path) {
             Ok(now) if now != stamp => {
                 "the file changed after it was sent, so its name may now have the bytes that it \
                  had before that: `put` it again"
             }
             _ => "the receipt does not hold, so do not count it as saved",
-        })?;
-        drop(checking);
-        self.drawer.check_tenant(&receipt)?;
-        if let Some(upkeep) = &self.upkeep {
-            upkeep.check_new(&receipt).await?;
-        }
+        };
+        let checker = transfer.checker.clone();
+        let verified = daemon::blocking(move || checker.verify(&shown).map(|()| Box::new(shown)));
+        let receipt = verified.await.with_context(not_saved)?;
+        let against_bytes = async {
+            self.check_file((*receipt).clone(), path).await.with_context(not_saved)?;
+            // The ledger is some round trips behind a receipt, and other files need not wait for it.
+            drop((checking, room, turn));
+            self.drawer.check_tenant(&receipt)
+        };
+        let against_ledger = async {
+            let Some(upkeep) = &self.upkeep else { return Ok(()) };
+            Box::pin(upkeep.check_new(&receipt)).await
+        };
+        first_then(against_bytes, against_ledger).await?;
         if let Some(own) = own.filter(|own| own.outdates(&receipt)) {
             self.check_lower_version(own, &receipt)?;
         }
-        drop((room, turn));
-        Ok((Done::Saved, receipt.into()))
+        Ok((Done::Saved, receipt))
     }
 
     /// Hands a receipt back if it is for the bytes at `path`, under the lab's key if one is named.

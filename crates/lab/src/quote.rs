@@ -40,7 +40,7 @@ impl AskQuote {
     pub async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
-        first_answer(async || s3.account().await).await?;
+        _ = first_answer(async || s3.account().await).await?;
         check_gateway_serves(&despite_outages(async || s3.account().await).await?, genesis.key)?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;

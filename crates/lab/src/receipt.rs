@@ -1,7 +1,8 @@
 //! `receipt` and `verify`.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -321,10 +322,34 @@ pub(super) async fn check_file_with_key(
 fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path, key: &LabKey) -> Result<()> {
     let file =
         File::open(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
-    Ok(match key.cipher(receipt, 0)? {
-        Some(cipher) => checker.verify_with_data(receipt, Encrypting(file, cipher)),
-        None => checker.verify_with_file(receipt, &file),
-    }?)
+    if !file.metadata()?.is_file() {
+        return Ok(checker.verify_with_data(receipt, Encrypting(file, key.cipher(receipt, 0)?))?);
+    }
+    check_ranges(receipt, checker, key, |offset| ReadAt { file: &file, offset })
+}
+
+/// Checks a receipt against the bytes that `read_from` gives from any offset on.
+pub(super) fn check_ranges<R: Read>(
+    receipt: &Receipt,
+    checker: &Checker,
+    key: &LabKey,
+    read_from: impl Fn(u64) -> R + Sync,
+) -> Result<()> {
+    let cipher_from = key.ciphers(receipt)?;
+    Ok(checker
+        .verify_with_ranges(receipt, |from| Encrypting(read_from(from), cipher_from(from)))?)
+}
+
+/// Reads on from an offset, without moving the file's own, which threads share.
+pub(super) struct ReadAt<'a> {
+    pub(super) file: &'a File,
+    pub(super) offset: u64,
+}
+
+impl Read for ReadAt<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&length| self.offset += length as u64)
+    }
 }
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.

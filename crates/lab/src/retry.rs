@@ -61,20 +61,21 @@ pub(super) async fn despite_outages<T>(
 }
 
 /// For a command's first request. A gateway that is restarting looks just like a mistyped endpoint,
-/// so the wait is short.
+/// so the wait is short. It fails only if there is no answer.
 pub(super) async fn first_answer<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,
-) -> Result<(), S3Error> {
+) -> Result<Result<T, S3Error>, S3Error> {
     let give_up_at = Instant::now() + RESTART_TIMEOUT;
     let mut should_tell = std::io::stderr().is_terminal();
     loop {
-        match attempt().await.err().filter(S3Error::is_cut_off) {
-            None => return Ok(()),
-            Some(error) if Instant::now() >= give_up_at => return Err(error),
-            Some(error) if std::mem::take(&mut should_tell) => {
+        match attempt().await {
+            Ok(answer) => return Ok(Ok(answer)),
+            Err(error) if !error.is_cut_off() => return Ok(Err(error)),
+            Err(error) if Instant::now() >= give_up_at => return Err(error),
+            Err(error) if std::mem::take(&mut should_tell) => {
                 note(format_args!("waiting {RESTART_TIMEOUT:?}, in case of a restart: {error}"));
             }
-            Some(_) => sleep(Duration::from_secs(PAUSES_S[0])).await,
+            Err(_) => sleep(Duration::from_secs(PAUSES_S[0])).await,
         }
     }
 }
