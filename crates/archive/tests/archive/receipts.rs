@@ -147,11 +147,9 @@ async fn a_file_that_is_checked_on_several_threads_has_every_part_checked() {
         drafts.push(rig.draft(part).await.unwrap());
     }
     let receipt = rig.archive.save(label("file"), Some(drafts)).await.unwrap();
-    let (checker, file) =
-        (client::Checker::new(rig.standin.genesis.key), tempfile::NamedTempFile::new().unwrap());
+    let checker = client::Checker::new(rig.standin.genesis.key);
     let check = |bytes: &[u8]| {
-        std::fs::write(&file, bytes).unwrap();
-        checker.verify_with_file(&receipt, &file.reopen().unwrap())
+        checker.verify_with_ranges(&receipt, |from| bytes.get(from as usize..).unwrap_or_default())
     };
     let whole = parts.concat();
     check(&whole).unwrap();
