@@ -1,5 +1,5 @@
 //! How many files are worked on at once. A large one keeps a core or the link busy, so a few are
-//! enough. A small one mostly waits for round trips, so between regions it takes hundreds.
+//! enough. A small one mostly waits for round trips, so between regions it takes thousands.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 /// A file counts once for each so many bytes, up to [`SMALL_PER_LARGE`] times.
 const SMALL_BYTES: u64 = 64 << 10;
-pub(super) const SMALL_PER_LARGE: usize = 32;
+pub(super) const SMALL_PER_LARGE: usize = 128;
 /// What is safe if the limit on open files cannot be raised.
 const FEW_OPEN_FILES: u64 = 256;
 /// If no upload at all is answered for this long, the tenant probably waits for seals.
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn many_small_files_have_a_turn_at_once_and_few_large_ones() {
-        for (size_bytes, at_once) in [(0, 256), (16 << 10, 256), (1 << 20, 16), (u64::MAX, 8)] {
+        for (size_bytes, at_once) in [(0, 1024), (16 << 10, 1024), (1 << 20, 64), (u64::MAX, 8)] {
             let turns = Turns::new(8);
             let taken = std::iter::from_fn(|| unconstrained(turns.take(size_bytes)).now_or_never());
             assert_eq!(Vec::from_iter(taken).len(), at_once);
