@@ -192,8 +192,12 @@ impl Archive {
         count: u32,
     ) -> Result<Arc<SealedPrefix>, RecoverError> {
         // A complete segment is paid for whole and takes no more, so files that come together get
-        // a moment to join it.
-        sleep(self.0.network.genesis().profile.slot()).await;
+        // a moment to join it, unless it turns out to be sealed.
+        tokio::select! {
+            biased;
+            () = sleep(self.0.network.genesis().profile.slot()) => {}
+            Ok(prefix) = self.sealed_prefix(sector, count) => return Ok(prefix),
+        }
         loop {
             self.hurry_seal(sector, count).await?;
             match self.sealed_prefix(sector, count).await {
