@@ -115,3 +115,22 @@ async fn a_sparse_file_comes_back_with_its_holes() {
     assert!(fs::read(rig.path("copy")).unwrap() == fs::read(rig.path("image")).unwrap());
     assert!(rig.path("copy").metadata().unwrap().blocks() * 512 < 1 << 20, "the holes were filled");
 }
+
+/// Each request for a seal completes a segment, which is paid for whole.
+#[tokio::test]
+async fn wait_sealed_sends_every_file_before_it_asks_for_any_seal() {
+    let rig = stand_in().await;
+    fs::create_dir(rig.path("in")).unwrap();
+    (0..60).for_each(|number| fs::write(rig.path(format!("in/{number}")), "bytes").unwrap());
+    // The command inherits this, and so cannot begin all its files at once.
+    let limit = [format!("--pid={}", std::process::id()), "--nofile=256".into()];
+    Ran::of(rig.command("prlimit").args(limit)).await.ok();
+    let seals = Cell::new(0);
+    let judge = |line: &str| {
+        assert!(!line.starts_with("PUT") || seals.get() == 0, "a file was sent after a seal");
+        seals.update(|seals| seals + usize::from(line.contains("receipt=sealed")));
+        Verdict::Carry
+    };
+    let put = intercepted(&rig, &["put", "in", "s3://lab/", "--wait-sealed"], judge).await.ok();
+    assert!(seals.get() > 0 && put.lines().count() == 60, "{put}");
+}

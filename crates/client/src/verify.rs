@@ -1,10 +1,10 @@
 //! Checking a receipt offline, with nothing but the network's key.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::io::{self, Read};
 use std::mem::take;
 use std::slice;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use daemon::lock;
 use proof::{Batch, CHUNK_BYTES, DataRoot, RangeDigest};
@@ -50,9 +50,12 @@ pub enum VerifyError {
 #[derive(Clone)]
 pub struct Checker {
     network: NetworkKey,
-    /// Encoded whole, with their signatures.
-    genuine: Arc<Mutex<HashSet<Vec<u8>>>>,
+    /// By the whole certificate, with its signature.
+    verdicts: Arc<Mutex<HashMap<Vec<u8>, IsGenuine>>>,
 }
+
+/// A batch's files arrive together, so all but one wait for this.
+type IsGenuine = Arc<OnceLock<bool>>;
 
 /// Checks that the entry in the receipt is saved, along with every piece that it names.
 pub fn verify(receipt: &Receipt, network: &NetworkKey) -> Result<(), VerifyError> {
@@ -71,7 +74,7 @@ pub fn verify_with_data(
 impl Checker {
     /// One that has seen no certificate yet.
     pub fn new(network: NetworkKey) -> Self {
-        Self { network, genuine: Arc::default() }
+        Self { network, verdicts: Arc::default() }
     }
 
     /// As [`verify`].
@@ -145,14 +148,16 @@ impl Checker {
     /// Checks that the network signed it, and that it names three distinct nodes.
     pub fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
         let encoded = codec::encode(certified);
-        if !lock(&self.genuine).contains(&encoded) {
-            ensure(certified.is_genuine(&self.network), VerifyError::Forged)?;
-            let mut genuine = lock(&self.genuine);
-            if genuine.len() >= CERTIFICATES_REMEMBERED {
-                genuine.clear();
-            }
-            genuine.insert(encoded);
+        let mut verdicts = lock(&self.verdicts);
+        if verdicts.len() >= CERTIFICATES_REMEMBERED && !verdicts.contains_key(&encoded) {
+            verdicts.clear();
         }
+        let is_genuine = verdicts.entry(encoded).or_default().clone();
+        drop(verdicts);
+        ensure(
+            *is_genuine.get_or_init(|| certified.is_genuine(&self.network)),
+            VerifyError::Forged,
+        )?;
         let [a, b, c] = certified.statement.replicas.map(|replica| replica.node);
         ensure(a != b && b != c && c != a, VerifyError::NotThreeNodes)
     }

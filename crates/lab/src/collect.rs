@@ -134,7 +134,7 @@ impl Collect {
             drawer,
             kept,
             upkeep,
-            copies: copies.into_iter().map(|it| (it.place.key.clone(), it)).collect(),
+            copies: copies.iter().map(|it| (it.place.key.clone(), it)).collect(),
             key: self.key.clone(),
             accepts_changes: self.accept_changes,
             has_waited_in_vain: Cell::new(false),

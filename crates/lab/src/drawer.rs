@@ -241,10 +241,25 @@ impl OwnDrawer {
 
     /// The same for only the tenant that [`Self::confirm_tenant`] gave.
     pub(super) fn own_of(&self, place: &Place, only: Option<&TenantId>) -> Kept {
-        let mut scan = self.scan(place);
-        lock(&self.top_ranks).extend(scan.top_ranks());
+        self.own_in(self.scan(place), place, only, |_| true)
+    }
+
+    /// The same from receipts that have been read. Another tenant's are mentioned if that `is_news`.
+    pub(super) fn own_in(
+        &self,
+        mut scan: Scan,
+        place: &Place,
+        only: Option<&TenantId>,
+        is_news: impl Fn(&TenantId) -> bool,
+    ) -> Kept {
+        for (tenant, rank) in scan.top_ranks() {
+            lock(&self.top_ranks)
+                .entry(tenant)
+                .and_modify(|it| *it = rank.max(*it))
+                .or_insert(rank);
+        }
         let files = scan.take(|it| self.owner.includes(it) && only.is_none_or(|only| only == it));
-        for other in scan.tenants.keys().filter(|_| !self.owner.is_named()) {
+        for other in scan.tenants.keys().filter(|it| !self.owner.is_named() && is_news(it)) {
             note(format_args!("leaving out the receipts for {place} of {}", describe(other)));
         }
         let files = files.into_iter().filter(|(file, _)| place.covers(file));
@@ -262,7 +277,14 @@ impl OwnDrawer {
         self.make_current(receipt, own, s3, true)
     }
 
-    /// The same for one that has not been compared with its bytes.
+    /// Keeps the sealed receipt of a version that has been accepted, and changes no mark.
+    pub(super) fn keep_sealed(&self, receipt: &Receipt) -> Result<PathBuf> {
+        self.owner.admit(&tenant_of(receipt))?;
+        let path = self.path_for(receipt);
+        self.keep(receipt, &path).map(|()| path)
+    }
+
+    /// As [`Self::accept`], for one that has not been compared with its bytes.
     pub(super) fn accept_unchecked(
         &self,
         receipt: &Receipt,
@@ -588,7 +610,7 @@ impl Drawer {
         if is_plain { plain } else { apart }
     }
 
-    fn path_of(&self, place: &Place) -> PathBuf {
+    pub(super) fn path_of(&self, place: &Place) -> PathBuf {
         self.folder.join(filed_as(place))
     }
 }

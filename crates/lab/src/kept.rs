@@ -19,6 +19,7 @@ use client::s3::{Credentials, S3};
 use daemon::lock;
 use itertools::Itertools;
 use protocol::{DeletionId, Receipt, TenantId};
+use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use super::Place;
@@ -32,6 +33,9 @@ pub(super) const DELETED: &str = "deleted";
 pub(super) const DELETING: &str = "deleting";
 pub(super) const UNCHECKED: &str = "unchecked";
 pub(super) const RANK: &str = "rank";
+
+/// Fewer are not worth handing to another thread.
+const RECEIPTS_PER_TASK: usize = 16;
 
 pub(super) const DELETED_ELSEWHERE: &str = "you deleted its last version at one shard, and have not \
     deleted an earlier one at another. If both were meant to go, `rm` the earlier one at its shard. \
@@ -228,15 +232,23 @@ impl LoneMarks {
 impl Scan {
     /// Reads and checks every receipt under `folder` whose path is `wanted`.
     pub(super) fn of(folder: &Path, checker: &Checker, wanted: impl Fn(&Path) -> bool) -> Self {
+        Self::of_paths(paths_in(folder, &wanted).collect(), checker)
+    }
+
+    /// Reads and checks these receipts, on all cores.
+    pub(super) fn of_paths(paths: Vec<Result<PathBuf, Damage>>, checker: &Checker) -> Self {
+        let read = |path: PathBuf| Ok((read_checked(&path, checker)?, rank_of(&path)?, path));
+        let all: Vec<_> = paths
+            .into_par_iter()
+            .with_min_len(RECEIPTS_PER_TASK)
+            .map(|it| it.and_then(read).map(Box::new))
+            .collect();
         let mut scan = Self::default();
         let mut filed = BTreeMap::<_, Vec<_>>::new();
         let deletion_marks = deletion_marks();
-        for found in paths_in(folder, wanted) {
-            let read =
-                found.and_then(|path| Ok((read_checked(&path, checker)?, rank_of(&path)?, path)));
-            let Ok((receipt, rank, path)) = read.map_err(|damage| scan.damaged.push(damage)) else {
-                continue;
-            };
+        for read in all {
+            let Ok(read) = read.map_err(|damage| scan.damaged.push(damage)) else { continue };
+            let (receipt, rank, path) = *read;
             let (tenant, file) = (tenant_of(&receipt), Place::of(&receipt));
             let version = receipt.claim.entry.label.version;
             let namesakes = filed.entry((tenant.name.clone(), file.clone())).or_default();
@@ -333,12 +345,15 @@ fn is_receipt(path: &Path) -> bool {
     path.extension().is_some_and(|ending| ending == "receipt")
 }
 
-fn paths_in(folder: &Path, wanted: impl Fn(&Path) -> bool) -> Vec<Result<PathBuf, Damage>> {
+pub(super) fn paths_in(
+    folder: &Path,
+    wanted: impl Fn(&Path) -> bool + Copy,
+) -> impl Iterator<Item = Result<PathBuf, Damage>> {
     // With no such folder there are no receipts, unless a link to it leads nowhere.
     let nearest = folder.ancestors().find(|path| path.symlink_metadata().is_ok());
     let is_cut_off = nearest.is_some_and(|path| !path.exists());
     let walk = WalkDir::new(folder).min_depth(1).follow_links(true).into_iter();
-    let found = walk.filter_entry(|it| wanted(it.path())).filter_map(|found| match found {
+    walk.filter_entry(move |it| wanted(it.path())).filter_map(move |found| match found {
         Ok(it) => (!it.file_type().is_dir() && is_receipt(it.path())).then(|| Ok(it.into_path())),
         Err(error) => {
             let is_absent = error.io_error().is_some_and(|it| {
@@ -346,14 +361,13 @@ fn paths_in(folder: &Path, wanted: impl Fn(&Path) -> bool) -> Vec<Result<PathBuf
             });
             let matters = match error.depth() {
                 0 => is_cut_off || !is_absent,
-                _ => error.path().is_none_or(&wanted),
+                _ => error.path().is_none_or(wanted),
             };
             let path = error.path().unwrap_or(folder).to_owned();
             let message = format!("some of your receipts cannot be read: {error}");
             matters.then_some(Err(Damage { path, message }))
         }
-    });
-    found.collect()
+    })
 }
 
 pub(super) fn read_checked(path: &Path, checker: &Checker) -> Result<Receipt, Damage> {

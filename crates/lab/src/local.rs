@@ -1,6 +1,7 @@
 //! The files on this machine that are to be saved, and the names that they will have.
 
-use std::collections::HashSet;
+use std::cell::Cell;
+use std::ffi::OsStr;
 use std::fmt::Arguments;
 use std::fs::File;
 use std::io;
@@ -10,7 +11,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use client::Checker;
-use client::s3::{S3, S3Error};
+use client::s3::{Listed, S3, S3Error};
 use daemon::FileError;
 use glob::{MatchOptions, Pattern, PatternError};
 use metadata::encryption::encrypted_parts;
@@ -22,6 +23,7 @@ use super::Place;
 use super::draft::is_own_draft_name;
 use super::kept::Own;
 use super::lab_key::LabKey;
+use super::names::Names;
 use super::progress::fail_if_any;
 use super::receipt::check_file_with_key;
 use super::retry::despite_outages;
@@ -71,11 +73,28 @@ enum OutsideLinks {
 /// What there is to save.
 #[derive(Default)]
 pub(super) struct Walked {
-    pub(super) files: Vec<Local>,
+    pub(super) files: Files,
     /// For each entry that cannot be saved, or that may hide files.
     pub(super) failures: Vec<anyhow::Error>,
     /// The copy of standard input, which is removed when this is dropped.
     pub(super) _input: Option<File>,
+}
+
+/// The files that a walk found, in the order of their names.
+#[derive(Default)]
+pub(super) struct Files {
+    root: PathBuf,
+    bucket: String,
+    /// What comes before each name in its key.
+    prefix: String,
+    /// Within `root`. If that is the file itself, its name is empty.
+    names: Names<Found>,
+    may_skip: bool,
+}
+
+struct Found {
+    size_bytes: u64,
+    is_listed: Cell<bool>,
 }
 
 pub(super) struct Local {
@@ -88,28 +107,68 @@ pub(super) struct Local {
     may_skip: bool,
 }
 
+impl Files {
+    fn new(root: PathBuf, to: Place, sizes: impl IntoIterator<Item = (String, u64)>) -> Self {
+        let found = |(name, size_bytes)| (name, Found { size_bytes, is_listed: false.into() });
+        let names = sizes.into_iter().map(found).collect();
+        Self { root, bucket: to.bucket, prefix: to.key, names, may_skip: false }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.names.len()
+    }
+
+    pub(super) fn at(&self, index: usize) -> Local {
+        let (name, Found { size_bytes, is_listed }) = self.names.at(index);
+        Local {
+            path: if name.is_empty() { self.root.clone() } else { self.root.join(name) },
+            place: Place { bucket: self.bucket.clone(), key: format!("{}{name}", self.prefix) },
+            size_bytes: *size_bytes,
+            is_listed: is_listed.get(),
+            may_skip: self.may_skip,
+        }
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = Local> {
+        (0..self.len()).map(|index| self.at(index))
+    }
+
+    pub(super) fn sizes(&self) -> impl ExactSizeIterator<Item = u64> {
+        (0..self.len()).map(|index| self.names.at(index).1.size_bytes)
+    }
+
+    fn with_key(&self, key: &str) -> Option<&Found> {
+        self.names.get(key.strip_prefix(&self.prefix)?)
+    }
+}
+
 impl Selection {
+    /// The narrowest name that covers these files of the selection.
+    pub(super) fn place_around(&self, files: &Files) -> Place {
+        if files.len() == 1 { files.at(0).place } else { self.to.clone() }
+    }
+
     pub(super) async fn files(&self, s3: &S3) -> Result<Walked> {
         let mut walked = match self.is_standard_input() {
             true => self.copy_standard_input().await?,
             false => self.walk(|warning| note(warning))?,
         };
         let Walked { files, failures, .. } = &mut walked;
-        if files.is_empty() {
+        if files.len() == 0 {
             fail_if_any(failures.drain(..).map(Err))?;
             bail!("there are no files in {}", self.path.display());
         }
-        let place = if let [only] = &files[..] { &only.place } else { &self.to };
-        let survey = async |prefix: &str| s3.survey(&place.bucket, prefix, None).await;
-        let listed = match despite_outages(async || place.list(&survey).await).await {
-            Err(error) if error.is_not_found() => Vec::new(),
-            listed => listed?,
+        let place = self.place_around(files);
+        let note_listed = |listed: Listed| {
+            files.with_key(&listed.key).inspect(|file| file.is_listed.set(true));
         };
-        let keys: HashSet<_> = listed.into_iter().map(|it| it.key).collect();
-        for file in files {
-            file.is_listed = keys.contains(&file.place.key);
-            file.may_skip = !s3.may_be_stale();
+        let survey =
+            async |prefix: &str| s3.each_listed(&place.bucket, prefix, None, note_listed).await;
+        match despite_outages(async || place.list(&survey).await).await {
+            Err(error) if error.is_not_found() => {}
+            listed => listed?,
         }
+        files.may_skip = !s3.may_be_stale();
         Ok(walked)
     }
 
@@ -119,7 +178,7 @@ impl Selection {
         let selection =
             Self { path: PathOrDash(path.into()), to, exclude: exclude.into(), outside_links };
         let walked = selection.walk(|_| ())?;
-        let is_empty = walked.files.is_empty() && walked.failures.is_empty();
+        let is_empty = walked.files.len() == 0 && walked.failures.is_empty();
         ensure!(!is_empty, "there are no files in {}: check --data", path.display());
         Ok(walked)
     }
@@ -149,24 +208,23 @@ impl Selection {
         });
         let (copy, size_bytes) =
             copied.await.context("cannot copy standard input: set TMPDIR to a folder with room")?;
-        let (path, place) = (format!("/proc/self/fd/{}", copy.as_raw_fd()).into(), self.to.clone());
-        let files = vec![Local { path, place, size_bytes, is_listed: false, may_skip: false }];
+        let path = format!("/proc/self/fd/{}", copy.as_raw_fd()).into();
+        let files = Files::new(path, self.to.clone(), [(String::new(), size_bytes)]);
         Ok(Walked { files, failures: Vec::new(), _input: Some(copy) })
     }
 
     /// Fails if the folder now has a file that is neither among `files` nor one that we keep in `receipts`.
-    pub(super) fn check_none_added(&self, files: &[Local], receipts: &Path) -> Result<()> {
+    pub(super) fn check_none_added(&self, files: &Files, receipts: &Path) -> Result<()> {
         if self.is_standard_input() {
             return Ok(());
         }
-        let known = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
         let receipts = receipts.canonicalize()?;
         let is_kept =
             |path: PathBuf| path.strip_prefix(&receipts).is_ok_and(super::drawer::is_kept_name);
         let Walked { files: found, failures, .. } = self.walk(|_| ())?;
-        let checks = found.into_iter().map(|Local { path, .. }| {
+        let checks = found.iter().map(|Local { path, place, .. }| {
             ensure!(
-                known.contains(&path) || path.canonicalize().is_ok_and(is_kept),
+                files.with_key(&place.key).is_some() || path.canonicalize().is_ok_and(is_kept),
                 "{} has appeared since this began, and is not saved: `put` the folder again",
                 path.display()
             );
@@ -177,15 +235,20 @@ impl Selection {
 
     fn walk(&self, note: impl Fn(Arguments)) -> Result<Walked> {
         let missing = |error| FileError::unreadable(&self.path, error, "check the path");
-        self.path.metadata().map_err(missing)?;
+        let to = match self.path.metadata().map_err(missing)?.is_dir() {
+            true => self.to.join(""),
+            false if self.to.is_folder() => {
+                self.to.join(utf8(&self.path, self.path.file_name().unwrap_or_default())?)
+            }
+            false => self.to.clone(),
+        };
         let root = self.path.canonicalize().unwrap_or_else(|_| self.path.to_path_buf());
-        let mut walked = Walked::default();
-        let mut entries =
-            WalkDir::new(&*self.path).follow_links(true).sort_by_file_name().into_iter();
-        while let Some(entry) = entries.next() {
+        // Sorting each folder here would hold all its entries in memory.
+        let mut entries = WalkDir::new(&*self.path).follow_links(true).into_iter();
+        let found = std::iter::from_fn(|| {
+            let entry = entries.next()?;
             let path = entry.as_ref().map_or_else(walkdir::Error::path, |it| Some(it.path()));
-            let is_wanted = path.map_or(Ok(true), |path| self.is_wanted(path, &root, &note));
-            let found = match is_wanted {
+            Some(match path.map_or(Ok(true), |path| self.is_wanted(path, &root, &note)) {
                 Ok(true) => self.visit(entry, &note),
                 unwanted => {
                     if entry.is_ok_and(|it| it.file_type().is_dir()) {
@@ -193,13 +256,13 @@ impl Selection {
                     }
                     unwanted.map(|_| None)
                 }
-            };
-            match found {
-                Ok(file) => walked.files.extend(file),
-                Err(failure) => walked.failures.push(failure),
-            }
-        }
-        Ok(walked)
+            })
+        });
+        let mut failures = Vec::new();
+        let sizes = found.filter_map(|it| it.map_err(|failure| failures.push(failure)).ok()?);
+        let files = Files::new(self.path.to_path_buf(), to, sizes);
+        failures.sort_by_cached_key(ToString::to_string);
+        Ok(Walked { files, failures, _input: None })
     }
 
     /// Fails for a link that leads out of `root`, until the lab has said what to do with those.
@@ -232,11 +295,12 @@ impl Selection {
         }
     }
 
+    /// A file's name within the selection, and its size.
     fn visit(
         &self,
         entry: walkdir::Result<DirEntry>,
         note: impl Fn(Arguments),
-    ) -> Result<Option<Local>> {
+    ) -> Result<Option<(String, u64)>> {
         let entry = match entry {
             Err(ref error) if let Some(link) = link_to_nowhere(error)? => {
                 note(format_args!(
@@ -259,25 +323,13 @@ impl Selection {
         if !entry.file_type().is_file() {
             return Ok(None);
         }
-        let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
-        Ok(Some(Local {
-            path: entry.into_path(),
-            place,
-            size_bytes,
-            is_listed: false,
-            may_skip: false,
-        }))
+        let name = utf8(entry.path(), entry.path().strip_prefix(&*self.path)?.as_os_str())?;
+        Ok(Some((name.into(), entry.metadata()?.len())))
     }
+}
 
-    fn place_of(&self, file: &Path) -> Result<Place> {
-        let name = match (file == &*self.path, self.to.is_folder()) {
-            (true, false) => return Ok(self.to.clone()),
-            (true, true) => file.file_name().unwrap_or_default(),
-            (false, _) => file.strip_prefix(&*self.path)?.as_os_str(),
-        };
-        let name = name.to_str().with_context(|| format!("rename {file:?}: S3 names are UTF-8"))?;
-        Ok(self.to.join(name))
-    }
+fn utf8<'a>(file: &Path, name: &'a OsStr) -> Result<&'a str> {
+    name.to_str().with_context(|| format!("rename {file:?}: S3 names are UTF-8"))
 }
 
 /// A pattern for a path within the folder.

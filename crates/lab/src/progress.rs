@@ -143,6 +143,12 @@ impl Share<'_> {
         self.whole.skipped_bytes.fetch_add(self.advance(bytes), Relaxed);
     }
 
+    /// All its bytes are through, but another share will count the file.
+    pub(super) fn hand_on(self) {
+        self.reach(self.size_bytes);
+        std::mem::forget(self);
+    }
+
     /// Returns how many of them are new.
     fn advance(&self, bytes: u64) -> u64 {
         let bytes = bytes.min(self.size_bytes);

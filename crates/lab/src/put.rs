@@ -1,30 +1,30 @@
 //! `put`. Running it again takes up where it stopped.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
-use std::fs::File;
+mod sealing;
+
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
 use futures::future::{OptionFuture, try_join, try_maybe_done};
 use futures::{StreamExt, stream};
-use protocol::{Form, Label, Receipt, TenantId};
+use protocol::{Receipt, TenantId};
 use tokio::sync::{RwLock, Semaphore, SemaphorePermit};
 
+use self::sealing::Sealing;
 use super::attributes::Attributes;
-use super::contents::{Likeness, fingerprint, likeness};
 use super::drawer::OwnDrawer;
+use super::filed::Filed;
 use super::kept::Own;
 use super::lab_key::LabKey;
-use super::local::{Local, Selection, Walked};
-use super::progress::{Share, fail_if_any};
+use super::local::{Files, Local, Selection, Walked};
+use super::progress::Share;
 use super::quote::Plan;
 use super::receipt::check_file_with_key;
-use super::retry::{despite_outages, first_answer, however_long_refused, note_progress};
+use super::retry::{despite_outages, first_answer, note_progress};
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{Answers, Turns, within_open_files};
 use super::upkeep::Upkeep;
@@ -32,10 +32,11 @@ use super::waits::explain_waits;
 use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
 
-/// Enough for a thousand files a second between regions. More would only queue at the gateway, in
+/// Enough for four thousand files a second between regions. More would only queue at the gateway, in
 /// front of other tenants.
 const UPLOADS_AT_ONCE: u32 = 2048;
-/// The most files that are begun and not finished, which bounds those that wait for a seal.
+/// The most files that are begun and not finished, which bounds those that wait for the ledger, or
+/// for a gateway that answers only once they are sealed.
 const FILES_AT_ONCE: usize = 12_000;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
@@ -46,11 +47,6 @@ const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was s
                             that check, name no genesis and pass --network-key";
 const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three replicas are proven, so \
                          it needs the network's genesis: pass --network. Nothing was sent";
-const OTHER_COPY: &str =
-    "the gateway saved it again, and that copy does not have the file's bytes: `put` it again";
-const CHANGED: &str = "it has changed since it was saved: `put` it again";
-const REPLACED: &str = "its name may no longer have the version that was sealed: `put` it again";
-const NOT_KEPT: &str = "a file was sealed, but is no longer kept: `audit` says which";
 const STALE: &str = "the gateway is read-only or lacks part of its catalogue, so its \
                      answers may be out of date: `put` the files again once it has recovered";
 
@@ -83,13 +79,12 @@ struct Putting {
     tenant: Option<TenantId>,
     key: LabKey,
     bounds: Option<PathBuf>,
-    /// As they were when the command began.
-    own: BTreeMap<String, Own>,
+    files: Files,
+    filed: Filed,
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
     wait_sealed: bool,
-    /// The files that have been shown as sealed, by key.
-    sealed: RefCell<BTreeMap<String, Sealed>>,
+    sealing: Sealing,
     /// Only if the credit may not cover every file. A file in parts then goes alone, or others could
     /// spend what it needs to finish.
     scarce_credit: Option<RwLock<()>>,
@@ -99,12 +94,6 @@ struct Putting {
     checks: Turns,
     /// How many files are saved with another time or mode than they have now.
     with_other_attributes: Cell<u64>,
-}
-
-/// What a file was when it was shown as sealed.
-struct Sealed {
-    footprint: Footprint,
-    fingerprint: blake3::Hash,
 }
 
 impl Put {
@@ -143,18 +132,18 @@ impl Put {
         let ((), (bounds, Walked { files, failures, _input })) =
             try_join(upkeep.as_mut(), survey).await?;
         let upkeep = upkeep.take_output().flatten();
-        let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
-        let own = drawer.own(place).despite_damage();
+        let filed = Filed::under(self.selection.place_around(&files), &drawer);
         if self.dry_run {
             let plan =
-                Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), &own, &self.key).await;
+                Plan::of(&files, &s3, &drawer.checker, upkeep.as_ref(), Some(&filed), &self.key)
+                    .await;
             return plan.rehearse(&s3, failures, out).await;
         }
-        let sizes = files.iter().map(|file| file.size_bytes);
-        let transfer = Transfer::new(&drawer.checker, sizes, out);
+        let transfer = Transfer::new(&drawer.checker, files.sizes(), out);
         let is_scarce = may_run_out(&s3, &files).await;
         let putting = Putting {
-            own,
+            files,
+            filed,
             tenant,
             key: self.key.clone(),
             s3,
@@ -163,7 +152,7 @@ impl Put {
             transfer,
             upkeep,
             wait_sealed: self.wait_sealed,
-            sealed: RefCell::default(),
+            sealing: Sealing::default(),
             scarce_credit: is_scarce.then(RwLock::default),
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
             answers: Answers::new(),
@@ -171,11 +160,10 @@ impl Put {
             checks: Turns::new(CHECKS_AT_ONCE),
             with_other_attributes: Cell::new(0),
         };
-        let uploads = stream::iter(&files).map(async |file| {
-            putting.save(file).await.with_context(|| file.path.display().to_string())
-        });
-        let at_once = within_open_files(FILES_AT_ONCE);
-        let outcomes = uploads.buffer_unordered(at_once).chain(stream::iter(failures).map(Err));
+        let uploads = stream::iter(0..putting.files.len()).map(|index| putting.save(index));
+        let uploads = uploads.buffer_unordered(within_open_files(FILES_AT_ONCE));
+        let outcomes = uploads.filter_map(async |it| it).chain(putting.await_seals());
+        let outcomes = outcomes.chain(stream::iter(failures).map(Err));
         let outcome = tokio::select! {
             outcome = putting.transfer.finish(&putting.drawer, outcomes) => outcome,
             never = explain_waits(&putting.s3, &putting.transfer.progress) => match never {},
@@ -191,10 +179,10 @@ impl Put {
         }
         outcome?;
         if self.wait_sealed {
-            putting.check_sealed_again(&files).await?;
-            let Putting { s3, drawer, .. } = &putting;
+            putting.check_sealed_again().await?;
+            let Putting { s3, drawer, files, .. } = &putting;
             ensure!(!s3.may_be_stale(), STALE);
-            self.selection.check_none_added(&files, &drawer.folder)?;
+            self.selection.check_none_added(files, &drawer.folder)?;
         }
         Ok(())
     }
@@ -209,35 +197,49 @@ async fn first_then(
 }
 
 /// Whether a file in parts might have to share too little credit with other files.
-async fn may_run_out(s3: &S3, files: &[Local]) -> bool {
-    let sizes: Vec<_> = files.iter().map(|file| file.size_bytes).collect();
+async fn may_run_out(s3: &S3, files: &Files) -> bool {
+    let sizes = Vec::from_iter(files.sizes());
     sizes.len() > 1
         && sizes.iter().any(|&size_bytes| S3::sends_in_parts(size_bytes))
         && !s3.quote(&sizes).await.is_ok_and(|quote| quote.price <= quote.spendable())
 }
 
 impl Putting {
-    async fn save(&self, file: &Local) -> Result<()> {
+    /// `None` if the file is left for [`Self::await_seals`].
+    async fn save(&self, index: usize) -> Option<Result<()>> {
+        let file = &self.files.at(index);
         let share = self.transfer.progress.share(file.size_bytes);
-        let save = async || self.save_once(file, &share).await;
-        match &self.upkeep {
+        let save = async || self.save_once(index, file, &share).await;
+        let is_finished = match &self.upkeep {
             Some(upkeep) => upkeep.despite_failing_nodes(save).await,
             None => save().await,
+        };
+        if let Ok(false) = is_finished {
+            share.hand_on();
+            return None;
         }
+        Some(is_finished.map(drop).with_context(|| file.path.display().to_string()))
     }
 
-    /// Thousands of files wait for their turn, so each step takes its memory only while it runs.
-    async fn save_once(&self, file: &Local, share: &Share<'_>) -> Result<()> {
+    /// Says whether the file is finished. Thousands of files wait for their turn, so each step takes
+    /// its memory only while it runs.
+    async fn save_once(&self, index: usize, file: &Local, share: &Share<'_>) -> Result<bool> {
         let turn = self.uploads.acquire().await?;
-        let stamp = Stamp::of(&file.path)?;
-        let (done, receipt) = Box::pin(self.send(file, stamp, share, turn)).await?;
-        Box::pin(self.report(done, file, stamp, *receipt)).await
+        let (stamp, own) = (Stamp::of(&file.path)?, Box::pin(self.filed.own(&file.place)).await);
+        let own = own.as_deref();
+        let (done, receipt) = Box::pin(self.send(file, own, stamp, share, turn)).await?;
+        let kept = Box::pin(self.keep(file, own, &receipt)).await?;
+        if self.wait_sealed {
+            return Box::pin(self.seal_now_or_later(index, done, stamp, *receipt, kept)).await;
+        }
+        self.transfer.show(done, &file.path, &receipt, Some(&kept)).map(|()| true)
     }
 
     /// Sends a file unless it is kept already. Returns a receipt that has been checked against it.
     async fn send(
         &self,
         file: &Local,
+        own: Option<&Own>,
         stamp: Stamp,
         share: &Share<'_>,
         turn: SemaphorePermit<'_>,
@@ -245,7 +247,6 @@ impl Putting {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let turn = Cell::new(Some(turn));
         let checking = self.checks.take(*size_bytes).await;
-        let own = self.own.get(&place.key);
         let kept =
             file.kept_already(s3, &transfer.checker, self.upkeep.as_ref(), own, &self.key).await?;
         drop(checking);
@@ -285,7 +286,6 @@ impl Putting {
         };
         despite_outages(put).await?;
         drop(paying);
-        let checking = self.checks.take(*size_bytes).await;
         let shown = place.receipt_despite_outages(s3).await?;
         let not_saved = || match Stamp::of(path) {
             Ok(now) if now != stamp => {
@@ -298,6 +298,7 @@ impl Putting {
         let verified = daemon::blocking(move || checker.verify(&shown).map(|()| Box::new(shown)));
         let receipt = verified.await.with_context(not_saved)?;
         let against_bytes = async {
+            let checking = self.checks.take(*size_bytes).await;
             self.check_file((*receipt).clone(), path).await.with_context(not_saved)?;
             // The ledger is some round trips behind a receipt, and other files need not wait for it.
             drop((checking, room, turn));
@@ -336,118 +337,13 @@ impl Putting {
         Ok(())
     }
 
-    /// `receipt` has been checked against the file, since `stamp` was taken.
-    async fn report(
-        &self,
-        done: Done,
-        file: &Local,
-        stamp: Stamp,
-        mut receipt: Receipt,
-    ) -> Result<()> {
-        if Attributes::on_disk(&file.path).is_ok_and(|it| it != Attributes::in_receipt(&receipt)) {
+    /// Keeps a receipt that has been checked against the file, and returns where it is.
+    async fn keep(&self, file: &Local, own: Option<&Own>, receipt: &Receipt) -> Result<PathBuf> {
+        if Attributes::on_disk(&file.path).is_ok_and(|it| it != Attributes::in_receipt(receipt)) {
             self.with_other_attributes.update(|files| files + 1);
         }
-        let own = self.own.get(&file.place.key);
-        if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
-            // The wait may be long, and may fail.
-            accept(&self.drawer, &receipt, own, &self.s3).await?.context(STALE)?;
-            let safe = self.until_safe(upkeep, receipt.clone()).await;
-            let safe =
-                safe.context("it is saved, but not shown sealed on three proven replicas")?;
-            // A gateway saves a version again if its sector can give no sealed receipt.
-            let is_new_copy = likeness(&receipt, &safe) != Likeness::Same;
-            receipt = safe;
-            if is_new_copy || Stamp::of(&file.path)? != stamp {
-                let checked = self.check_file(receipt, &file.path).await;
-                receipt = checked.context(if is_new_copy { OTHER_COPY } else { CHANGED })?;
-            }
-            let (footprint, fingerprint) = (Footprint::of(&receipt), fingerprint(&receipt)?);
-            let sealed = Sealed { footprint, fingerprint };
-            self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
-        }
-        let kept = accept(&self.drawer, &receipt, own, &self.s3).await?.context(STALE)?;
-        own.inspect(|own| self.drawer.withdraw_attempts(own, &receipt));
-        self.transfer.show(done, &file.path, &receipt, Some(&kept))
-    }
-
-    /// A sealed receipt shows only what was once so. The verifiers say whether it still is.
-    async fn until_safe(&self, upkeep: &Upkeep, mut receipt: Receipt) -> Result<Receipt> {
-        if receipt.form() != Form::Sealed {
-            let footprint = Footprint::of(&receipt);
-            receipt = tokio::select! {
-                sealed = self.sealed(&receipt) => sealed?,
-                loss = upkeep.until_lost(&footprint) => return Err(loss),
-            };
-        }
-        upkeep.until_safe(&[&Footprint::of(&receipt)]).await?;
-        Ok(receipt)
-    }
-
-    /// The first files may have been sealed days before the last. The stamps of the lab's own copies
-    /// are looked at last, since that is the quickest.
-    async fn check_sealed_again(&self, files: &[Local]) -> Result<()> {
-        let Some(upkeep) = &self.upkeep else { return Ok(()) };
-        let sealed = self.sealed.take();
-        let footprints = Vec::from_iter(sealed.values().map(|it| &it.footprint));
-        upkeep.until_safe(&footprints).await.context(NOT_KEPT)?;
-
-        let files = files.iter().filter_map(|file| Some((file, sealed.get(&file.place.key)?)));
-        let checks = stream::iter(files.clone()).map(async |(file, sealed)| {
-            let stamp = self.check_unchanged(file, sealed).await;
-            stamp.map(|stamp| (file, stamp)).with_context(|| file.path.display().to_string())
-        });
-        let checks: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).collect().await;
-        let mut stamps = Vec::new();
-        fail_if_any(checks.into_iter().map(|it| it.map(|stamp| stamps.push(stamp))))?;
-        // Reading a large folder takes long, so the network is asked once more afterwards.
-        upkeep.until_safe(&footprints).await.context(NOT_KEPT)?;
-        let names = stream::iter(files).map(async |(file, sealed)| {
-            self.check_name(file, sealed)
-                .await
-                .map(drop)
-                .with_context(|| file.path.display().to_string())
-        });
-        fail_if_any(names.buffer_unordered(CHECKS_AT_ONCE).collect::<Vec<_>>().await)?;
-        fail_if_any(stamps.into_iter().map(|(Local { path, .. }, stamp)| {
-            ensure!(Stamp::of(path) == Ok(stamp), "{}: {CHANGED}", path.display());
-            Ok(())
-        }))
-    }
-
-    /// Checks that a file and its name both still have the sealed bytes. Returns its stamp from before.
-    async fn check_unchanged(&self, file: &Local, sealed: &Sealed) -> Result<Stamp> {
-        // A write to a mapped page that is dirty already does not change the stamp. So the bytes are
-        // read whatever it says, and a sync first cleans the pages, where the file system can.
-        let path = file.path.clone();
-        _ = daemon::blocking(move || File::open(path)?.sync_data()).await;
-        let stamp = Stamp::of(&file.path)?;
-        let shown = self.check_name(file, sealed).await?;
-        self.check_file(shown, &file.path).await.context(CHANGED)?;
-        Ok(stamp)
-    }
-
-    /// The receipt that a file's name has now, which must be for the sealed bytes.
-    async fn check_name(&self, file: &Local, sealed: &Sealed) -> Result<Receipt> {
-        let (shown, is_being_written) =
-            file.place.current_receipt(&self.s3).await.context(REPLACED)?;
-        ensure!(!is_being_written && fingerprint(&shown)? == sealed.fingerprint, REPLACED);
-        Ok(shown)
-    }
-
-    async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {
-        // Asking for a seal completes a segment, so first let the uploads that are begun fill it.
-        drop(self.uploads.acquire_many(UPLOADS_AT_ONCE).await?);
-        let Label { bucket, key, .. } = &masked.claim.entry.label;
-        ensure!(!self.s3.saw_read_only(), "a read-only gateway cannot have it sealed");
-        let ask = async || self.s3.sealed_receipt(bucket, key).await;
-        let sealed = however_long_refused(ask).await?;
-        let _checking = self.checks.take(sealed.claim.entry.size_bytes()).await;
-        self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
-        ensure!(
-            sealed.claim.entry.label == masked.claim.entry.label,
-            "the sealed receipt is for another version, so the file may have been overwritten"
-        );
-        ensure!(sealed.form() == Form::Sealed, "the gateway gave a receipt for masked replicas");
-        Ok(sealed)
+        let kept = accept(&self.drawer, receipt, own, &self.s3).await?.context(STALE)?;
+        own.inspect(|own| self.drawer.withdraw_attempts(own, receipt));
+        Ok(kept)
     }
 }

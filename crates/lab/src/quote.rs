@@ -1,21 +1,20 @@
 //! `quote` and `put --dry-run`: what `put` would send, and what that would cost.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::words::span;
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use protocol::{Credits, Quote};
 use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
-use super::kept::Own;
+use super::filed::Filed;
 use super::lab_key::LabKey;
-use super::local::{Local, Selection, Walked};
+use super::local::{Files, Local, Selection, Walked};
 use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
 use super::retry::{despite_one_bad_gateway, despite_outages, first_answer};
@@ -44,8 +43,7 @@ impl AskQuote {
         check_gateway_serves(&despite_outages(async || s3.account().await).await?, genesis.key)?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
         let Walked { files, failures, _input } = self.selection.files(&s3).await?;
-        let plan =
-            Plan::of(&files, &s3, &checker, Some(&upkeep), &BTreeMap::new(), &self.key).await;
+        let plan = Plan::of(&files, &s3, &checker, Some(&upkeep), None, &self.key).await;
         let sizes = plan.sizes_to_send();
         let quote @ Quote { price, balance, .. } = s3.quote(&sizes).await?;
 
@@ -68,30 +66,31 @@ impl AskQuote {
 }
 
 /// What `put` would do: each file, and whether it is saved already.
-pub(super) struct Plan<'a> {
-    files: Vec<(&'a Local, bool)>,
+pub(super) struct Plan {
+    files: Vec<(Local, bool)>,
     /// For the files that `put` would refuse.
     failures: Vec<anyhow::Error>,
 }
 
-impl<'a> Plan<'a> {
+impl Plan {
     pub(super) async fn of(
-        files: &'a [Local],
+        files: &Files,
         s3: &S3,
         checker: &Checker,
         upkeep: Option<&Upkeep>,
-        own: &BTreeMap<String, Own>,
+        filed: Option<&Filed>,
         key: &LabKey,
     ) -> Self {
         let turns = Turns::new(CHECKS_AT_ONCE);
-        let checks = stream::iter(files).map(async |file| {
+        let checks = stream::iter(files.iter()).map(async |file| {
             let _turn = turns.take(file.size_bytes).await;
-            let kept = file.kept_already(s3, checker, upkeep, own.get(&file.place.key), key).await;
+            let own = OptionFuture::from(filed.map(|it| it.own(&file.place))).await.flatten();
+            let kept = file.kept_already(s3, checker, upkeep, own.as_deref(), key).await;
             let is_saved = kept.and_then(|kept| match kept {
                 Some(_) => Ok(true),
                 None => file.check_sendable(s3).map(|()| false),
             });
-            is_saved.map(|it| (file, it)).with_context(|| file.path.display().to_string())
+            is_saved.with_context(|| file.path.display().to_string()).map(|it| (file, it))
         });
         let at_once = within_open_files(CHECKS_AT_ONCE * SMALL_PER_LARGE);
         let checks: Vec<_> = checks.buffered(at_once).collect().await;

@@ -301,10 +301,9 @@ pub(super) fn read_checked(file: &Path, checker: &Checker) -> Result<Receipt> {
 /// A receipt from a gateway that holds.
 pub(super) async fn fetch_checked(s3: &S3, file: &Place, checker: &Checker) -> Result<Receipt> {
     let receipt = file.receipt(s3).await.with_context(|| file.to_string())?;
-    checker
-        .verify(&receipt)
-        .with_context(|| format!("the receipt for {file} shows nothing, so check the network"))?;
-    Ok(receipt)
+    let checker = checker.clone();
+    let verified = daemon::blocking(move || checker.verify(&receipt).map(|()| receipt)).await;
+    verified.with_context(|| format!("the receipt for {file} shows nothing, so check the network"))
 }
 
 /// Hands the receipt back if it holds, and is for the bytes at `path`.

@@ -16,11 +16,12 @@ use super::hidden::{hidden_by_attempt, note_hidden};
 use super::kept::Own;
 use super::progress::Progress;
 use super::retry::despite_proxy_errors;
+use super::turns::within_open_files;
 use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note};
 
 /// Each waits for a receipt, and those that wait together share a batch.
-const DELETIONS_AT_ONCE: usize = 128;
+const DELETIONS_AT_ONCE: usize = 1024;
 
 #[derive(Args)]
 pub struct Remove {
@@ -96,7 +97,8 @@ impl Remove {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
         });
-        let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
+        let at_once = within_open_files(DELETIONS_AT_ONCE);
+        let outcome = progress.follow(deletions.buffer_unordered(at_once)).await;
         let mut recorded = Ok(());
         if let (Some(drawer), Some(tenant)) = (&drawer, &tenant) {
             let tombstones = tombstones.take();
@@ -139,7 +141,8 @@ async fn settle_earlier_attempts(
             None => Ok(()),
         }
     };
-    stream::iter(unlisted).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, settle).await?;
+    let at_once = within_open_files(DELETIONS_AT_ONCE);
+    stream::iter(unlisted).map(Ok).try_for_each_concurrent(at_once, settle).await?;
     drawer.sync()
 }
 

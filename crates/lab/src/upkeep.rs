@@ -6,7 +6,6 @@ use std::cell::Cell;
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{Footprint, HealthChecker, HealthError, NotProving};
 use client::{Network, Reader};
-use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::Now;
 use protocol::{Form, Receipt, Stale, Window};
 use tokio::time::{Instant, sleep};
@@ -18,7 +17,6 @@ use crate::output::note;
 const SLACK_TERM_PARTS: u32 = 100;
 /// How often a file that waits for its seal is looked at.
 const WATCH_SLOTS: u32 = 8;
-const ASKS_AT_ONCE: usize = 16;
 /// The lab pays for each time that a file is sent again, so there are few.
 const MAX_RESENDS: usize = 2;
 /// Time for a gateway to notice that nodes fail, and to open a sector on others.
@@ -76,15 +74,12 @@ impl Upkeep {
         Ok(false)
     }
 
-    /// Waits until all these files are safe in one pass.
-    pub(super) async fn until_safe(&self, files: &[&Footprint]) -> Result<()> {
-        loop {
-            let checks = stream::iter(files).map(|file| self.is_safe(file));
-            if checks.buffer_unordered(ASKS_AT_ONCE).try_all(async |is_safe| is_safe).await? {
-                return Ok(());
-            }
+    /// Waits until all of a footprint is safe in one pass.
+    pub(super) async fn until_safe(&self, footprint: &Footprint) -> Result<()> {
+        while !self.is_safe(footprint).await? {
             sleep(self.network.genesis().profile.slot()).await;
         }
+        Ok(())
     }
 
     /// Returns only once a file is found to be beyond repair.
@@ -115,10 +110,10 @@ impl Upkeep {
 
     /// Saves again if [`Self::check_new`] finds that all the new replicas fail. A gateway opens its
     /// sectors in advance, so it may use one whose nodes have just begun to fail.
-    pub(super) async fn despite_failing_nodes(
+    pub(super) async fn despite_failing_nodes<T>(
         &self,
-        save: impl AsyncFn() -> Result<()>,
-    ) -> Result<()> {
+        save: impl AsyncFn() -> Result<T>,
+    ) -> Result<T> {
         let mut resends = 0..MAX_RESENDS;
         loop {
             match save().await {

@@ -192,7 +192,14 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if matches!(command, Command::Put(_) | Command::Get(_) | Command::Receipts(_)) {
+    if matches!(
+        command,
+        Command::Put(_)
+            | Command::Get(_)
+            | Command::Receipts(_)
+            | Command::Audit(_)
+            | Command::Rm(_)
+    ) {
         runtime.max_blocking_threads(THREADS_FOR_FILES);
     }
     let outcome = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {

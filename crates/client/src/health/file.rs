@@ -119,6 +119,23 @@ impl Footprint {
         self.0.keys().copied()
     }
 
+    /// Makes it that of another file too, so that one check tells the worst of their conditions. But a
+    /// stranded file then counts as lost. Says whether that added a segment.
+    pub fn take_in(&mut self, other: Self) -> bool {
+        let mut has_grown = false;
+        for (id, theirs) in other.0 {
+            let ours = self.0.entry(id).or_default();
+            has_grown |= !theirs.indices.is_subset(&ours.indices);
+            ours.indices.extend(theirs.indices);
+            ours.roots.extend(theirs.roots);
+            ours.batches.extend(theirs.batches);
+            ours.with_bytes.extend(theirs.with_bytes);
+            ours.shared_pieces.clear();
+            ours.ends = ours.ends.max(theirs.ends);
+        }
+        has_grown
+    }
+
     /// Only the part in its first `count` sectors.
     pub fn first_sectors(self, count: usize) -> Self {
         Self(self.0.into_iter().take(count).collect())

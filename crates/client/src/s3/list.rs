@@ -127,27 +127,39 @@ impl S3 {
         prefix: &str,
         delimiter: Option<&str>,
     ) -> Result<Vec<Listed>, S3Error> {
+        let mut all = Vec::new();
+        self.each_listed(bucket, prefix, delimiter, |it| all.push(it)).await.map(|()| all)
+    }
+
+    /// The same, for a listing that need not be held in memory.
+    pub async fn each_listed(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        delimiter: Option<&str>,
+        mut found: impl FnMut(Listed),
+    ) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, "")?;
         let mut action = bucket.list_objects_v2(Some(&self.credentials));
         action.with_prefix(prefix);
         delimiter.inspect(|&delimiter| action.with_delimiter(delimiter));
-        let mut all = Vec::new();
         loop {
             let xml = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
             let page = ListObjectsV2::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
-            all.extend(page.common_prefixes.into_iter().map(|folder| Listed {
+            let folders = page.common_prefixes.into_iter().map(|folder| Listed {
                 key: folder.prefix,
                 size_bytes: None,
                 modified: None,
                 etag: None,
-            }));
-            all.extend(page.contents.into_iter().map(|file| Listed {
+            });
+            let files = page.contents.into_iter().map(|file| Listed {
                 key: file.key,
                 size_bytes: file.size,
                 modified: file.last_modified,
                 etag: file.etag,
-            }));
-            let Some(token) = page.next_continuation_token else { return Ok(all) };
+            });
+            folders.chain(files).for_each(&mut found);
+            let Some(token) = page.next_continuation_token else { return Ok(()) };
             action.with_continuation_token(token);
         }
     }

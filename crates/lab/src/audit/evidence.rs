@@ -14,6 +14,7 @@ use metadata::encryption::encrypted_parts;
 use protocol::calls::report::Custody;
 use protocol::{Calendar, Certified, Receipt, Saved, SectorId, Sha256};
 use sha2::Digest;
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::report::{Finding, Operator, Report};
@@ -28,7 +29,10 @@ use crate::keyless::{Certificates, FileProof};
 use crate::options::ASK_TIMEOUT;
 use crate::output::{note, one_line};
 use crate::receipt::fetch_checked;
+use crate::turns::within_open_files;
 
+/// Each mostly waits for round trips.
+const FILES_AT_ONCE: usize = 1024;
 const REQUESTS_AT_ONCE: usize = 16;
 
 pub(super) struct Auditor {
@@ -39,6 +43,8 @@ pub(super) struct Auditor {
     health: HealthChecker,
     drawer: OwnDrawer,
     reading: Reading,
+    /// For reading a file from the nodes.
+    turns: Semaphore,
 }
 
 /// Which files an audit reads from the nodes.
@@ -99,6 +105,7 @@ impl Auditor {
             network,
             drawer,
             reading,
+            turns: Semaphore::new(REQUESTS_AT_ONCE),
         }
     }
 
@@ -110,10 +117,11 @@ impl Auditor {
         let checks = stream::iter(witnesses.unwrap_or_default())
             .map(|(key, witnesses)| self.check(place.with_key(key), witnesses));
         let mut certificates = Certificates::default();
-        let checked = checks.buffered(REQUESTS_AT_ONCE).map(|(finding, mut receipted)| {
-            certificates.extend(receipted.iter_mut().flat_map(|it| take(&mut it.certificates)));
-            (finding, receipted)
-        });
+        let checked =
+            checks.buffered(within_open_files(FILES_AT_ONCE)).map(|(finding, mut receipted)| {
+                certificates.extend(receipted.iter_mut().flat_map(|it| take(&mut it.certificates)));
+                (finding, receipted)
+            });
         let checked: Vec<_> = checked.collect().await;
         warnings.extend(self.drawer.sync().err().as_ref().map(one_line));
 
@@ -125,7 +133,7 @@ impl Auditor {
         let mut files = Vec::new();
         let mut looked_up = stream::iter(checked)
             .map(|(finding, receipted)| self.look_up(finding, receipted, unreachable.is_some()))
-            .buffered(REQUESTS_AT_ONCE);
+            .buffered(FILES_AT_ONCE);
         while let Some((finding, custody)) = looked_up.next().await {
             files.push(finding);
             sectors.extend(custody);
@@ -308,6 +316,7 @@ impl Auditor {
         own: Option<&Receipt>,
         shown: &Receipt,
     ) -> Result<(Option<Hashed>, bool)> {
+        let _turn = self.turns.acquire().await?;
         let known = self.drawer.hash_of(shown);
         let is_unhashed = known.is_none() && shown.claim.entry.label.sha256.is_none();
         if self.reading == Reading::All || (self.reading == Reading::Unhashed && is_unhashed) {
@@ -367,6 +376,7 @@ impl Auditor {
             );
         }
         if self.reading == Reading::All {
+            let _turn = self.turns.acquire().await?;
             let read = read_and_check(&self.reader, None, own, |_| ()).await;
             read.context("your receipt names another copy than the gateway's")?;
         }
