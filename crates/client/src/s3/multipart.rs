@@ -74,6 +74,7 @@ impl Upload<'_> {
             // An interrupted command's completion goes on, with the parts that the file had then.
             // A new upload is completed later, and so gets the later version.
             Err(error) if upload.is_taken_up && ENDED.iter().any(|it| error.has_code(it)) => {
+                self.check_affordable(size_bytes).await?;
                 self.finish_despite_losses(Arc::new(self.begin(size_bytes).await?), report).await
             }
             outcome => outcome,
@@ -159,7 +160,10 @@ impl Upload<'_> {
     }
 
     async fn take_up_or_begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
-        let Some((id, found)) = self.left_off(size_bytes).await? else {
+        let (left_off, affordable) =
+            tokio::join!(self.left_off(size_bytes), self.check_affordable(size_bytes));
+        let Some((id, found)) = left_off? else {
+            affordable?;
             return self.begin(size_bytes).await;
         };
         let missing =
@@ -198,7 +202,6 @@ impl Upload<'_> {
     }
 
     async fn begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
-        self.check_affordable(size_bytes).await?;
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
         let request = self.s3.request(reqwest::Method::POST, create, &self.with_key(self.headers));
         let xml = document(request.body("")).await?;
