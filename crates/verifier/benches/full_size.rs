@@ -15,9 +15,12 @@ use std::time::Instant;
 
 use client::Network;
 use ledger::synthetic;
+use proof::DataRoot;
 use rustix::fs::{Advice, fadvise};
 use serde_json::{Value, json};
 use verifier::state::{Recovery, Shelf, Store};
+
+const SEGMENTS: u8 = 12;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -39,6 +42,8 @@ async fn measure(replicas_per_node: u32) -> Result<Value> {
     let (genesis, listeners) = lenders::network().await;
     let (ours, empty) = (tempfile::tempdir()?, tempfile::tempdir()?);
     let mut ledger = synthetic::filled(genesis.clone(), 3000, replicas_per_node);
+    let roots = Vec::from_iter((0..SEGMENTS).map(|segment| DataRoot([segment; 32])));
+    synthetic::give_data_roots(&mut ledger, 0..1000 * u64::from(replicas_per_node), &roots);
     let mut store = Store::open(ours.path())?;
 
     let began = Instant::now();

@@ -77,7 +77,7 @@ pub async fn create(config: &Config, file: &Path) -> Result<Contents, Error> {
 
 /// Reads every page of a backup, and checks that it is intact and that this build can read it.
 pub async fn check(genesis: Genesis, file: PathBuf) -> Result<Contents, Error> {
-    Ok(blocking(move || read(&genesis, &file).map(|it| contents(&it))).await?)
+    Ok(blocking(move || read(&genesis, &file).map(|(_, it)| contents(&it))).await?)
 }
 
 async fn export_latest(network: &Network, folder: &Path, file: &Path) -> Result<Contents, Error> {
@@ -92,7 +92,7 @@ async fn export_latest(network: &Network, folder: &Path, file: &Path) -> Result<
     let file = file.to_owned();
     blocking(move || {
         store.export(&file)?;
-        Ok(contents(&read(&genesis, &file)?))
+        Ok(contents(&read(&genesis, &file)?.1))
     })
     .await
 }
@@ -103,7 +103,7 @@ pub fn restore(config: &Config, file: &Path) -> Result<Restored, Error> {
     let key = daemon::load_key(&config.key_file)?;
     config.check_for_run(key.public(), &genesis)?;
     let _lock = DataDir::open(&config.data_dir, "verifier", genesis.key)?;
-    let backup = read(&genesis, file)?;
+    let (source, backup) = read(&genesis, file)?;
     let contents = contents(&backup);
     let Some(last) = LastBackup::read(&config.secrets_dir)? else {
         return Err(Error::Backup(
@@ -124,12 +124,13 @@ pub fn restore(config: &Config, file: &Path) -> Result<Restored, Error> {
     let previous_height = Watermark::open(&config.secrets_dir)?.get().map(|state| state.height);
     let set_aside = set_checkpoint_aside(&config.data_dir);
     let set_aside = set_aside.map_err(|error| FileError::new(&config.data_dir, error))?;
-    Store::open(&config.data_dir)?.save(backup.ledger, backup.anchor, None)?;
+    Store::open(&config.data_dir)?.copy(&backup, &source.disk())?;
     Ok(Restored { contents, previous_height, set_aside })
 }
 
-fn read(genesis: &Genesis, file: &Path) -> Result<Checkpoint, FileError> {
-    let checkpoint = match Store::import(file, genesis) {
+fn read(genesis: &Genesis, file: &Path) -> Result<(Store, Checkpoint), FileError> {
+    let store = Store::import(file).map_err(|error| FileError::new(file, error))?;
+    let checkpoint = match store.load(genesis) {
         Ok(Loaded::Whole(checkpoint)) => checkpoint,
         Ok(Loaded::Partial(_)) => {
             return Err(FileError::new(file, "it is damaged or incomplete; use another backup"));
@@ -138,7 +139,7 @@ fn read(genesis: &Genesis, file: &Path) -> Result<Checkpoint, FileError> {
     };
     let is_ours = |anchor: &Anchor| NetworkKey::from(anchor.sharing().public()) == genesis.key;
     match codec::decode(&checkpoint.anchor).ok().filter(is_ours) {
-        Some(_) => Ok(*checkpoint),
+        Some(_) => Ok((store, *checkpoint)),
         None => Err(FileError::new(file, "it is a backup of another network")),
     }
 }

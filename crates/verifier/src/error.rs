@@ -35,6 +35,9 @@ pub enum Error {
     /// See [`StoreError`].
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// A running verifier could not read back data roots. It then loads its checkpoint again.
+    #[error("the checkpoint's file did not give back what was written")]
+    Unread,
     /// We have signed for another block than the one in our log.
     #[error(
         "the ledger has forked: a witness holds this verifier's signature on another block {0} than \

@@ -56,6 +56,9 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
                 }
                 tracing::warn!("discarded our blocks, to fetch them again");
             }
+            Err(error @ Error::Unread) => {
+                tracing::error!(%error, "checking the checkpoint, to fetch what is damaged");
+            }
             Err(error @ Error::Store(StoreError::Incompatible(_))) => {
                 let is_new = shared.watermark.get().is_none();
                 if !is_new || !upgrade::has_previous_checkpoint(config).await.unwrap_or(false) {
@@ -86,7 +89,7 @@ async fn discard_blocks(shared: &Shared, config: &Config) -> bool {
 /// Executes from a checkpoint of at least this height until we fall behind, and says where.
 async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, Error> {
     let began = Instant::now();
-    let mut retention = Retention::open(config, &shared.metrics).await?;
+    let mut retention = Retention::open(config, shared).await?;
     let ((store, ledger, anchor, saved), ()) = tokio::try_join!(
         starting_point(shared, config, &mut retention, at_least),
         witnesses::consult(shared).map(Ok),
@@ -98,13 +101,16 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     let settings = config.consensus(shared.network.key(), &ledger.committee().verifiers);
     let settings = consensus::Config { min_height: shared.known_height(), ..settings };
     let (handle, mut blocks) = consensus::start(settings, anchor).await?;
-    let (due, checkpoints) = watch::channel(None);
+    let (due, due_checkpoints) = watch::channel(None);
     let executed = watch::Sender::new(blocks.anchor().clone());
     shared.log.send_replace(Some(Log(handle.clone(), executed.subscribe())));
+    let (saved, disk) = (watch::Sender::new(saved), store.disk());
+    let checkpoints = (due, saved.subscribe());
     let (Err(error), ()) = tokio::join!(
         async {
             let ended = tokio::select! {
-                ended = execute(shared, ledger, &handle, &mut blocks, due, &executed) => ended,
+                ended = execute(shared, ledger, &handle, &mut blocks, checkpoints, &executed) => ended,
+                () = disk.failed() => Err(Error::Unread),
                 never = screen(shared, &handle) => match never {},
                 () = until_stranded(shared, config, &executed) => {
                     Err(consensus::Error::Behind.into())
@@ -114,7 +120,7 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
             shared.log.send_replace(None);
             ended
         },
-        keep_checkpoints(shared, store, saved, retention, &handle, checkpoints),
+        keep_checkpoints(shared, store, saved, retention, &handle, due_checkpoints),
     );
     let reached = blocks.anchor().height();
     if matches!(error, Error::Diverged(_)) {
@@ -167,7 +173,7 @@ async fn execute(
     mut ledger: Ledger,
     handle: &Handle,
     blocks: &mut Blocks,
-    due: watch::Sender<Due>,
+    (due, mut saved): (watch::Sender<Due>, watch::Receiver<Option<Arc<Checkpoint>>>),
     executed: &watch::Sender<Anchor>,
 ) -> Result<Infallible, Error> {
     let mut publisher = Publisher::new(shared, handle, &ledger, blocks, due)?;
@@ -195,6 +201,11 @@ async fn execute(
             publisher.agreement.hear(leader, state);
         }
         let began = Instant::now();
+        if saved.has_changed().unwrap_or(false)
+            && let Some(checkpoint) = &*saved.borrow_and_update()
+        {
+            ledger.drop_stored_roots(&checkpoint.ledger);
+        }
         ledger = apply(shared, ledger, block, blocks).await;
         shared.metrics.time("block", began);
         note(blocks.anchor())?;
@@ -261,14 +272,14 @@ pub(crate) fn follow_committee(
 async fn keep_checkpoints(
     shared: &Shared,
     mut store: Store,
-    mut saved: Option<Arc<Checkpoint>>,
+    saved: watch::Sender<Option<Arc<Checkpoint>>>,
     mut retention: Retention,
     handle: &Handle,
     mut due: watch::Receiver<Due>,
 ) {
     while due.changed().await.is_ok() {
         let Some((ledger, anchor)) = due.borrow_and_update().clone() else { continue };
-        let (began, earlier) = (Instant::now(), saved.clone());
+        let (began, earlier) = (Instant::now(), saved.borrow().clone());
         let written;
         (written, store) =
             blocking(move || (store.save(ledger, anchor.into(), earlier.as_deref()), store)).await;
@@ -283,7 +294,7 @@ async fn keep_checkpoints(
                         tracing::error!(%error, "no local backup, so no block is deleted")
                     }
                 }
-                saved = Some(checkpoint);
+                saved.send_replace(Some(checkpoint));
             }
             Err(error) => tracing::error!(%error, "a restart will have more blocks to replay"),
         }

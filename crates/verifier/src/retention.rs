@@ -18,8 +18,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use crate::metrics::Metrics;
-use crate::state::{Checkpoint, Digest, Loaded, Store, StoreError};
+use crate::shared::Shared;
+use crate::state::{Checkpoint, Digest, Loaded, Shelf, Store, StoreError};
 use crate::{Config, Error};
 
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
@@ -51,6 +51,8 @@ impl LastBackup {
 #[derive(Clone)]
 pub(crate) struct Retention {
     config: Config,
+    /// It knows the store of the checkpoints that are backed up.
+    shelf: Arc<Shelf>,
     /// The local backup's height, or 0 for the genesis.
     local_height: u64,
     /// When the local backup is next read back.
@@ -62,9 +64,11 @@ pub(crate) struct Retention {
 }
 
 impl Retention {
-    pub(crate) async fn open(config: &Config, metrics: &Metrics) -> Result<Self, Error> {
+    pub(crate) async fn open(config: &Config, shared: &Shared) -> Result<Self, Error> {
+        let Shared { shelf, metrics, .. } = shared;
         let mut retention = Self {
             config: config.clone(),
+            shelf: shelf.clone(),
             local_height: 0,
             check_at: Instant::now(),
             epoch: 0,
@@ -87,16 +91,19 @@ impl Retention {
             return Ok((store, None));
         }
         let (this, genesis) = (self.clone(), genesis.clone());
-        blocking(move || match this.local_backup()?.load(&genesis) {
-            Ok(Loaded::Whole(backup)) => {
-                tracing::warn!(height = this.local_height, "replaying from the local backup");
-                let checkpoint = store.save(backup.ledger, backup.anchor, None)?;
-                Ok((store, Some(checkpoint)))
-            }
-            Err(error) if !error.is_damage() => Err(error.into()),
-            _ => {
-                tracing::error!(folder = ?this.local_folder(), "the local backup is damaged");
-                Ok((store, None))
+        blocking(move || {
+            let source = this.local_backup()?;
+            match source.load(&genesis) {
+                Ok(Loaded::Whole(backup)) => {
+                    tracing::warn!(height = this.local_height, "replaying from the local backup");
+                    store.copy(&backup, &source.disk())?;
+                    Ok((store, Some(*backup)))
+                }
+                Err(error) if !error.is_damage() => Err(error.into()),
+                _ => {
+                    tracing::error!(folder = ?this.local_folder(), "the local backup is damaged");
+                    Ok((store, None))
+                }
             }
         })
         .await
@@ -195,12 +202,12 @@ impl Retention {
     }
 
     fn back_up(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
-        let Checkpoint { ledger, anchor, .. } = checkpoint;
+        let (ledger, disk) = (&checkpoint.ledger, self.shelf.disk());
         if ledger.height() > self.local_height {
             let mut backup = self.local_backup()?;
-            if let Err(error) = backup.save(ledger.clone(), anchor.clone(), None) {
+            if let Err(error) = backup.copy(checkpoint, &disk) {
                 backup = backup.start_afresh(error)?;
-                backup.save(ledger.clone(), anchor.clone(), None)?;
+                backup.copy(checkpoint, &disk)?;
             }
             drop(backup);
             self.local_backup()?.verify()?;

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::{Network, NodeDirectory};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use ledger::Ledger;
+use proof::DataRoot;
 use protocol::threshold::SignatureShare;
-use protocol::{PublicKey, Statement};
+use protocol::{PublicKey, SectorId, Statement};
 use tokio::sync::{mpsc, watch};
 
 use crate::absentees::Absentees;
@@ -21,6 +22,8 @@ use crate::state::{Fingerprints, Log, Shelf, Watermark};
 use crate::weights::Weights;
 use crate::witnesses::Witnesses;
 use crate::workers::Workers;
+
+const REREAD_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Shared {
     /// The genesis, our key and our connections, and the committee for when we have no ledger.
@@ -78,6 +81,24 @@ impl Shared {
     pub(crate) fn level_head(&self) -> Option<Arc<Head>> {
         let level = self.health.borrow().is_level(Instant::now());
         self.seated_head().filter(|_| level)
+    }
+
+    /// See [`Disk::with_roots`](crate::state::Disk::with_roots).
+    pub(crate) async fn with_roots(&self, head: &Head, sector: SectorId) -> Option<Ledger> {
+        let (disk, ledger) = (self.shelf.disk(), head.ledger.clone());
+        self.workers.checkpoint.run(move || disk.with_roots(&ledger, sector)).await
+    }
+
+    /// A sector's data roots, unless it has none. A disk that fails only makes this wait.
+    pub(crate) async fn data_roots(&self, sector: SectorId) -> Option<Vec<DataRoot>> {
+        loop {
+            if let Some(head) = self.head()
+                && let Some(ledger) = self.with_roots(&head, sector).await
+            {
+                return ledger.data_roots(sector).map(<[_]>::to_vec);
+            }
+            tokio::time::sleep(REREAD_PAUSE).await;
+        }
     }
 
     pub(crate) fn lacks_share(&self) -> bool {

@@ -57,6 +57,7 @@ pub(crate) async fn starting_point(
             found if found.0.was_fetched() => (Source::Peers, found),
             found => (Source::DataDir, found),
         };
+        shared.shelf.read_from(store.disk());
         if let Some(checkpoint) = found.map(Arc::new) {
             let anchor = of_our_network(codec::decode(&checkpoint.anchor).ok())?;
             let placement = match (consensus::placement(&founding, &anchor).await?, source) {

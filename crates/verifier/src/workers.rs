@@ -18,6 +18,8 @@ pub(crate) struct Workers {
     pub(crate) proofs: Pool,
     /// Does what callers ask.
     pub(crate) answers: Pool,
+    /// Reads data roots from the checkpoint. It waits while the next one is written.
+    pub(crate) checkpoint: Pool,
     /// Decodes new seals, pads and samples of repairs, and checks reads.
     pub(crate) decoding: Pool,
     /// Decodes repaired replicas.
@@ -32,6 +34,7 @@ impl Workers {
             blocks: Pool::start("blocks", threads(4), None)?,
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,
+            checkpoint: Pool::start("checkpoint", 1, None)?,
             decoding: Pool::start("decoding", threads(8), Some(Priority::Low))?,
             backlog: Pool::start("backlog", threads(32), Some(Priority::Lowest))?,
         })

@@ -161,6 +161,6 @@ impl Answers<BatchesOf> for Ledger {
 
 impl Answers<DataRootsOf> for Ledger {
     fn answer(&self, &DataRootsOf(id): &DataRootsOf) -> Option<Option<Vec<DataRoot>>> {
-        Some(self.data_roots(id).map(<[_]>::to_vec))
+        self.page_needed_for(id).is_none().then(|| self.data_roots(id).map(<[_]>::to_vec))
     }
 }

@@ -2,6 +2,7 @@
 
 mod copyset;
 mod damage;
+mod data_roots;
 mod debt;
 mod fresh;
 mod holding;
@@ -26,7 +27,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
-use proof::{DataRoot, Layout};
+use proof::Layout;
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use copyset::{Copyset, CopysetId, Rotation};
 pub(crate) use damage::{ReplicaDamage, Retired, RetiredKind, SectorDamage, Suspension};
+use data_roots::DataRoots;
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
@@ -219,6 +221,8 @@ macro_rules! tables {
     };
 }
 
+const DATA_ROOTS_TABLE: u8 = 26;
+
 tables! {
     1 accounts: PublicKey => Credits,
     2 operators: PublicKey => Operator,
@@ -233,7 +237,7 @@ tables! {
     7 sectors: PackedTable<SectorId, Sector, { sector::SECTOR_NUMBERS }>,
     /// The data root of each segment of a sector that no longer has a tail. No segment can be checked
     /// without all of them, and the last holder may never have had some. No rule reads this.
-    26 data_roots: SectorId => Arc<[DataRoot]>,
+    26 data_roots: DataRoots,
     /// How the sectors that changed in this window stood when it opened.
     8 frozen: SectorId => Sector,
     /// The last window in which each open sector takes appends. Those not yet placed are here too.
@@ -398,19 +402,27 @@ impl Ledger {
         self.head.rules
     }
 
-    /// The pages that may differ from those of an earlier clone, or all of them. A page that is
-    /// gone comes with `None`. Each is encoded only when the iterator reaches it.
+    /// The pages that may differ from those of an earlier clone, or all of them. Some may be gone.
+    pub fn changed_page_ids(&self, since: Option<&Self>) -> impl Iterator<Item = PageId> + use<> {
+        let changed = self.tables.changed_pages(since.map(|earlier| &earlier.tables));
+        let head = head_page(self.head.rules);
+        let old_head = since.map(|earlier| head_page(earlier.head.rules)).filter(|&it| it != head);
+        old_head.into_iter().chain([head]).chain(changed)
+    }
+
+    /// Each of those with its [page](Self::page), for a ledger that has dropped no rows.
     pub fn changed_pages(
         &self,
         since: Option<&Self>,
     ) -> impl Iterator<Item = (PageId, Option<Vec<u8>>)> {
-        let changed = self.tables.changed_pages(since.map(|earlier| &earlier.tables));
-        let head = head_page(self.head.rules);
-        let old_head = since.map(|earlier| head_page(earlier.head.rules)).filter(|&it| it != head);
-        old_head.into_iter().chain([head]).chain(changed).map(|id| (id, self.page(id)))
+        self.changed_page_ids(since).map(|id| (id, self.page(id)))
     }
 
     /// One page. Ledgers at the same height have the same pages, byte for byte.
+    ///
+    /// # Panics
+    ///
+    /// If it [has dropped rows](Self::has_dropped_from) from this page.
     pub fn page(&self, id: PageId) -> Option<Vec<u8>> {
         match id == head_page(self.head.rules) {
             true => Some(codec::encode(&self.head)),

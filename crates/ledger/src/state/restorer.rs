@@ -12,16 +12,22 @@ pub struct Restorer {
     /// Each call decodes into a clone of these, and takes the lock only to hand in the result.
     empty: Tables,
     restored: Mutex<(Option<Head>, Tables)>,
+    drops_roots: bool,
 }
 
 impl Default for Restorer {
     fn default() -> Self {
         let empty = Tables::default();
-        Self { restored: Mutex::new((None, empty.clone())), empty }
+        Self { restored: Mutex::new((None, empty.clone())), empty, drops_roots: false }
     }
 }
 
 impl Restorer {
+    /// One whose ledger has [dropped](Ledger::drop_stored_roots) all of its data roots.
+    pub fn dropping_roots() -> Self {
+        Self { drops_roots: true, ..Self::default() }
+    }
+
     /// Decodes some of the pages.
     pub fn add<B: AsRef<[u8]>>(
         &self,
@@ -31,6 +37,9 @@ impl Restorer {
         for (id, bytes) in pages {
             match (FOUNDING_RULES..=RULES_VERSION).any(|rules| id == head_page(rules)) {
                 true => codec::decode(bytes.as_ref()).map(|decoded| head = Some(decoded)),
+                false if self.drops_roots && id.may_be_dropped() => {
+                    part.data_roots.list_page(id.number, bytes.as_ref())
+                }
                 false => part.restore_page(id, bytes.as_ref()),
             }
             .map_err(|_| RestoreError(id))?;

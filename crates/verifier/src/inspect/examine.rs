@@ -176,9 +176,8 @@ impl Examiner<'_> {
                 why @ (Undelivered::Node(NodeError::Disk | NodeError::NotFound)
                 | Undelivered::Uncommitted),
             ) => {
-                let head = self.shared.head();
-                let all = head.as_ref().and_then(|head| head.ledger.data_roots(replica.sector));
-                let roots = all.and_then(|all| all.get(..*sector_segments as usize));
+                let all = self.shared.data_roots(replica.sector).await;
+                let roots = all.as_ref().and_then(|all| all.get(..*sector_segments as usize));
                 roots.filter(|it| SectorRoot::of(it) == *data_root).map(<[_]>::to_vec).ok_or(why)
             }
             listed => listed.map(|roots| roots.data),

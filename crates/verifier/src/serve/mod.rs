@@ -37,7 +37,9 @@ use protocol::calls::verifier::{
     LacksShare, Parcel, ReadClock, ReadHeight, Refused, Submit,
 };
 use protocol::calls::witness::ListAwaited;
-use protocol::{Committee, PublicKey, REPLICAS, Rejection, Release, Saved, SectorId, Statement};
+use protocol::{
+    Call, Committee, PublicKey, REPLICAS, Rejection, Release, Saved, SectorId, Statement,
+};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -152,7 +154,7 @@ pub(crate) fn router(
         .route(|desk, caller, asked @ BatchesOf { sector, .. }| {
             after_receipts(desk, caller, asked, sector)
         })
-        .route(prompt::<DataRootsOf>)
+        .route(data_roots)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
             standing(desk, caller, asked, move |ledger| known != Some(ledger.tails_version(node)))
         })
@@ -253,10 +255,20 @@ async fn certify(
     call: Certify,
 ) -> Option<Result<Endorsed<Saved>, Refused>> {
     let ration = desk.ration(caller);
-    match desk.wait_for(&ration, |head| Some((head.ledger.saved(&call)?, head.clone()))).await? {
+    match desk.wait_with_roots(&ration, call.sector, |ledger| ledger.saved(&call)).await? {
         (Ok(saved), head) => desk.endorse(&ration, head, saved).await.map(Ok),
         (Err(refused), _) => Some(Err(refused)),
     }
+}
+
+async fn data_roots(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    asked: DataRootsOf,
+) -> <DataRootsOf as Call>::Reply {
+    desk.defer_if_unsure().await;
+    let look = |ledger: &Ledger| ledger.answer(&asked);
+    Some(desk.wait_with_roots(&desk.ration(caller), asked.0, look).await?.0)
 }
 
 async fn certify_committee(
@@ -479,6 +491,32 @@ impl Desk {
             }
         };
         timeout(LONG_POLL, found).await.ok()
+    }
+
+    /// The same, for a look that may need a sector's data roots from the disk. If that does not
+    /// have them, the caller is told to ask again, and never that there are none.
+    async fn wait_with_roots<T>(
+        &self,
+        ration: &Ration,
+        sector: SectorId,
+        look: impl Fn(&Ledger) -> Option<T>,
+    ) -> Option<(T, Arc<Head>)> {
+        let in_memory = |head: &Arc<Head>| {
+            let found = look(&head.ledger);
+            let need_not_wait = found.is_some() || head.ledger.page_needed_for(sector).is_some();
+            need_not_wait.then(|| (found, head.clone()))
+        };
+        let (mut found, head) = self.wait_for(ration, in_memory).await?;
+        if found.is_none() {
+            let _waiting = self.take_place(&ration.waiting)?;
+            let turn = ration.working.acquire().await;
+            found = self.shared.with_roots(&head, sector).await.as_ref().and_then(look);
+            drop(turn);
+            if found.is_none() {
+                sleep(BULKY_PAUSE).await;
+            }
+        }
+        Some((found?, head))
     }
 
     fn take_place<'a>(&self, places: &'a Semaphore) -> Option<impl Drop + use<'a>> {

@@ -11,7 +11,7 @@ use protocol::{Call, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::{Checkpoint, Digest, Summary};
+use super::{Checkpoint, Digest, Disk, Summary};
 
 /// Each costs only the pages that have changed since.
 pub(super) const CHECKPOINTS_KEPT: usize = 8;
@@ -55,16 +55,30 @@ impl Call for FetchParts {
 /// The checkpoints that can be served.
 pub struct Shelf {
     kept: Mutex<VecDeque<Arc<Checkpoint>>>,
+    disk: Mutex<Disk>,
     fetches: Arc<Semaphore>,
 }
 
 impl Default for Shelf {
     fn default() -> Self {
-        Self { kept: Mutex::default(), fetches: Semaphore::new(FETCHES_AT_ONCE).into() }
+        Self {
+            kept: Mutex::default(),
+            disk: Mutex::default(),
+            fetches: Semaphore::new(FETCHES_AT_ONCE).into(),
+        }
     }
 }
 
 impl Shelf {
+    /// Names the store that has the pages which the checkpoints' ledgers have dropped.
+    pub fn read_from(&self, disk: Disk) {
+        *lock(&self.disk) = disk;
+    }
+
+    pub(crate) fn disk(&self) -> Disk {
+        lock(&self.disk).clone()
+    }
+
     /// Adds a checkpoint, in place of the oldest if need be.
     pub fn add(&self, checkpoint: Arc<Checkpoint>) {
         let mut kept = lock(&self.kept);
@@ -85,12 +99,13 @@ impl Shelf {
     /// Answers [`FetchParts`].
     pub async fn fetch(&self, FetchParts(wanted): FetchParts) -> <FetchParts as Call>::Reply {
         let turn = self.fetches.clone().acquire_owned().await;
-        let kept = lock(&self.kept).clone();
+        let (kept, disk) = (lock(&self.kept).clone(), self.disk());
         blocking(move || {
             let (_turn, mut reply_bytes) = (turn, 0);
             let next = |&(part, digest): &(Part, Digest)| {
                 (reply_bytes < FULL_REPLY_BYTES).then(|| {
-                    let found = kept.iter().find_map(|checkpoint| find(checkpoint, part, digest));
+                    let found =
+                        kept.iter().find_map(|checkpoint| find(checkpoint, &disk, part, digest));
                     found.inspect(|bytes| reply_bytes += bytes.len()).map(Bytes::from)
                 })
             };
@@ -100,13 +115,13 @@ impl Shelf {
     }
 }
 
-fn find(checkpoint: &Checkpoint, part: Part, digest: Digest) -> Option<Vec<u8>> {
-    let Checkpoint { ledger, manifest, .. } = checkpoint;
+fn find(checkpoint: &Checkpoint, disk: &Disk, part: Part, digest: Digest) -> Option<Vec<u8>> {
+    let manifest = &checkpoint.manifest;
     match part {
         Part::Bucket(index) if manifest.bucket(index) == digest => {
             Some(codec::encode(manifest.listing(index)))
         }
-        Part::Page(id) if manifest.page(id) == Some(digest) => ledger.page(id),
+        Part::Page(id) if manifest.page(id) == Some(digest) => checkpoint.page(id, disk).ok()?,
         _ => None,
     }
 }

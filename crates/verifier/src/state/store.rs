@@ -5,24 +5,22 @@
 //! fetched. Every write is one synced transaction, so a crash leaves the old checkpoint or the new.
 //! SQLite checks no bytes: the digest does.
 
+use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
-use std::{fs, io, thread};
+use std::sync::OnceLock;
+use std::{fs, io};
 
 use bytes::Bytes;
-use daemon::lock;
 use ledger::{Ledger, PageId, RestoreError, Restorer};
 use protocol::Genesis;
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row, Transaction, params};
 
-use super::{Checkpoint, Digest, Manifest, Summary};
-use crate::workers::threads;
+use super::scan::{Bundle, scan};
+use super::{Checkpoint, Digest, Disk, Manifest, Summary};
 
 const FILE: &str = "checkpoint.sqlite";
-const BUNDLE_PAGES: usize = 64;
-const BUNDLES_READ_AHEAD: usize = 8;
-const MOST_LOADING_THREADS: usize = 8;
 const SCHEMA: &str = "
     PRAGMA page_size = 8192;
     PRAGMA locking_mode = EXCLUSIVE;
@@ -31,8 +29,6 @@ const SCHEMA: &str = "
     PRAGMA journal_size_limit = 268435456;
     CREATE TABLE IF NOT EXISTS pages (kind INTEGER, number INTEGER, bytes BLOB, UNIQUE (kind, number));
     CREATE TABLE IF NOT EXISTS seal (height INTEGER, anchor BLOB, digest BLOB);";
-
-type Bundle = Vec<(PageId, Vec<u8>)>;
 
 /// The file failed, or is damaged.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +42,12 @@ pub enum StoreError {
     /// The pages were fetched and checked, and read back differently.
     #[error("the checkpoint's file does not keep what is written")]
     Unreliable,
+    /// A page that the ledger had dropped from memory could not be read back as it was written.
+    #[error("page {}/{} of the checkpoint cannot be read back", .0.table, .0.number)]
+    Unread(PageId),
+    /// The store was dropped while a [`Disk`] was in use.
+    #[error("the checkpoint's file is closed")]
+    Closed,
     /// `data_dir` has been put back to what it was before an upgrade.
     #[error("the checkpoint is from before this verifier's upgrade")]
     Outdated,
@@ -70,7 +72,8 @@ impl StoreError {
                 Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | SystemIoFailure)
             ),
             Self::Unreliable | Self::Outdated | Self::OffLog => true,
-            Self::Move(_) | Self::Incompatible(_) => false,
+            // An unread page may be that of another file, which was being copied into this one.
+            Self::Move(_) | Self::Incompatible(_) | Self::Unread(_) | Self::Closed => false,
         }
     }
 }
@@ -86,10 +89,16 @@ pub enum Loaded {
 /// Its methods block.
 pub struct Store {
     folder: PathBuf,
-    database: Connection,
+    disk: Disk,
     /// Whether the pages were found not to match their digest.
     is_damaged: Cell<bool>,
     was_fetched: bool,
+}
+
+impl Drop for Store {
+    fn drop(&mut self) {
+        self.disk.close();
+    }
 }
 
 impl Store {
@@ -103,7 +112,7 @@ impl Store {
 
     /// Sets the file aside because of this error, and starts an empty one.
     pub(crate) fn start_afresh(self, error: StoreError) -> Result<Self, StoreError> {
-        drop(self.database);
+        self.disk.close();
         Self::replace(&self.folder, error)
     }
 
@@ -123,7 +132,21 @@ impl Store {
     }
 
     fn new(folder: PathBuf, database: Connection) -> Self {
-        Self { folder, database, is_damaged: false.into(), was_fetched: false }
+        Self { folder, disk: Disk::new(database), is_damaged: false.into(), was_fetched: false }
+    }
+
+    /// A handle for reading what the ledger of its checkpoint has dropped.
+    pub fn disk(&self) -> Disk {
+        self.disk.clone()
+    }
+
+    fn query_row<T>(
+        &self,
+        query: &str,
+        params: impl rusqlite::Params,
+        read: impl FnOnce(&Row) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>, StoreError> {
+        self.disk.with(|open| Ok(open.database.query_row(query, params, read).optional()?))
     }
 
     /// Whether f+1 verifiers have vouched for its checkpoint since it was opened.
@@ -133,26 +156,27 @@ impl Store {
 
     /// Closes the store, and turns it into a self-contained file that needs no write access to read.
     pub(crate) fn export(self, file: &Path) -> Result<(), StoreError> {
-        self.database.execute_batch("PRAGMA journal_mode = DELETE")?;
-        self.database.close().map_err(|(_, error)| error)?;
+        let database = self.disk.close().ok_or(StoreError::Closed)?;
+        database.execute_batch("PRAGMA journal_mode = DELETE")?;
+        database.close().map_err(|(_, error)| error)?;
         Ok(daemon::rename_durably(&self.folder.join(FILE), file)?)
     }
 
-    /// Reads a file that [`Self::export`] made, and never changes it.
-    pub(crate) fn import(file: &Path, genesis: &Genesis) -> Result<Loaded, StoreError> {
+    /// Opens a file that [`Self::export`] made, and never changes it.
+    pub(crate) fn import(file: &Path) -> Result<Self, StoreError> {
         let database = Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-        Self::new(PathBuf::new(), database).load(genesis)
+        Ok(Self::new(PathBuf::new(), database))
     }
 
     /// The height that the checkpoint claims to have, unchecked.
     pub fn height(&self) -> Option<u64> {
         let read = |row: &Row| row.get::<_, i64>(0);
-        self.database.query_row("SELECT height FROM seal", [], read).ok()?.try_into().ok()
+        self.query_row("SELECT height FROM seal", [], read).ok()??.try_into().ok()
     }
 
     /// The digest that the checkpoint claims to have, unchecked.
     pub(crate) fn digest(&self) -> Option<Digest> {
-        self.database.query_row("SELECT digest FROM seal", [], |row| row.get(0)).ok().map(Digest)
+        self.query_row("SELECT digest FROM seal", [], |row| row.get(0)).ok()?.map(Digest)
     }
 
     /// Reads every page, and fails unless they make up the checkpoint that was written.
@@ -162,21 +186,25 @@ impl Store {
 
     pub(super) fn has_page(&self, id: PageId) -> bool {
         let query = "SELECT 1 FROM pages WHERE kind = ? AND number = ?";
-        self.database.query_row(query, params![id.table, id.number as i64], |_| Ok(())).is_ok()
+        matches!(
+            self.query_row(query, params![id.table, id.number as i64], |_| Ok(())),
+            Ok(Some(()))
+        )
     }
 
-    /// Reads and checks every page.
+    /// Reads and checks every page. The ledger leaves its data roots in the file.
     pub fn load(&self, genesis: &Genesis) -> Result<Loaded, StoreError> {
-        let (restorer, failure) = (Restorer::default(), OnceLock::new());
+        let (restorer, failure) = (Restorer::dropping_roots(), OnceLock::new());
         let manifest = self.scan(|pages| {
             if let Err(error) = restorer.add(pages) {
                 failure.get_or_init(|| error);
             }
         })?;
         let ledger = failure.into_inner().map_or_else(|| restorer.finish(genesis.clone()), Err);
-        Ok(match self.check(&manifest)? {
-            Some(anchor) => Loaded::Whole(Checkpoint { ledger: ledger?, anchor, manifest }.into()),
-            None => Loaded::Partial(manifest),
+        let Some(anchor) = self.check(&manifest)? else { return Ok(Loaded::Partial(manifest)) };
+        self.disk.with(|open| {
+            open.manifest = manifest.clone();
+            Ok(Loaded::Whole(Checkpoint { ledger: ledger?, anchor, manifest }.into()))
         })
     }
 
@@ -194,7 +222,7 @@ impl Store {
             Ok(Some((manifest.summary(height, row.get::<_, Vec<u8>>(1)?.into()), digest)))
         };
         let query = "SELECT height, anchor, digest FROM seal";
-        match self.database.query_row(query, [], read).optional()? {
+        match self.query_row(query, [], read)? {
             Some(Some((summary, digest))) if summary.digest() == digest => {
                 return Ok(Some(summary.anchor));
             }
@@ -206,9 +234,9 @@ impl Store {
         Ok(None)
     }
 
-    /// Begins a write. A damaged checkpoint stays in place until now, in case it is the reader that
+    /// Readies a write. A damaged checkpoint stays in place until now, in case it is the reader that
     /// is at fault, and is copied aside before it changes.
-    fn begin(&mut self) -> Result<Transaction<'_>, StoreError> {
+    fn keep_if_damaged(&mut self) -> Result<(), StoreError> {
         if self.is_damaged.get() {
             set_aside(&self.folder, |from, to| {
                 fs::copy(from, to)?;
@@ -216,40 +244,12 @@ impl Store {
             })?;
             self.is_damaged.set(false);
         }
-        Ok(self.database.transaction()?)
+        Ok(())
     }
 
-    /// Hashes every page, and hands all of them to `read` in bundles. This thread only fetches them,
-    /// since hashing and decoding take several times as long, and a restart waits for all three.
+    /// Hashes every page, and hands all of them to `read` in bundles.
     pub(super) fn scan(&self, read: impl Fn(Bundle) + Sync) -> Result<Manifest, StoreError> {
-        let mut query = self.database.prepare("SELECT kind, number, bytes FROM pages")?;
-        let mut rows = query.query_map([], |row| {
-            let id = PageId { table: row.get(0)?, number: row.get::<_, i64>(1)? as u64 };
-            Ok((id, row.get::<_, Vec<u8>>(2)?))
-        })?;
-        let (fetched, bundles) = mpsc::sync_channel::<Bundle>(BUNDLES_READ_AHEAD);
-        let (bundles, manifest) = (Arc::new(Mutex::new(bundles)), Mutex::new(Manifest::default()));
-        let work = |bundles: Arc<Mutex<mpsc::Receiver<Bundle>>>| {
-            for bundle in std::iter::from_fn(|| lock(&bundles).recv().ok()) {
-                let digests = Vec::from_iter(bundle.iter().map(|(id, it)| (*id, Digest::of(it))));
-                read(bundle);
-                let mut manifest = lock(&manifest);
-                digests.into_iter().for_each(|(id, digest)| manifest.record(id, Some(digest)));
-            }
-        };
-        thread::scope(|scope| {
-            let fetched = fetched;
-            for bundles in std::iter::repeat_n(bundles, threads(MOST_LOADING_THREADS)) {
-                scope.spawn(|| work(bundles));
-            }
-            loop {
-                let bundle = rows.by_ref().take(BUNDLE_PAGES).collect::<Result<Bundle, _>>()?;
-                if bundle.is_empty() || fetched.send(bundle).is_err() {
-                    return Ok::<_, StoreError>(());
-                }
-            }
-        })?;
-        Ok(std::mem::take(&mut lock(&manifest)))
+        self.disk.with(|open| scan(&open.database, read))
     }
 
     /// Replaces the checkpoint. `earlier` is the one that the store holds, if it holds one.
@@ -259,17 +259,52 @@ impl Store {
         anchor: Bytes,
         earlier: Option<&Checkpoint>,
     ) -> Result<Checkpoint, StoreError> {
-        let transaction = self.begin()?;
-        if earlier.is_none() {
+        self.keep_if_damaged()?;
+        self.disk.with(|open| {
+            let transaction = open.database.transaction()?;
+            if earlier.is_none() {
+                transaction.execute("DELETE FROM pages", [])?;
+            }
+            let stored = earlier.map(|earlier| earlier.manifest.clone()).unwrap_or_default();
+            let (mut manifest, mut overwritten) = (stored.clone(), HashMap::new());
+            let page = |id: PageId| {
+                let mut whole = Cow::Borrowed(&ledger);
+                if let Some(digest) = stored.page(id).filter(|_| id.may_be_dropped()) {
+                    let bytes = self.disk.read(&transaction, id, digest)?;
+                    whole = Cow::Owned(ledger.with_stored_page(id, &bytes)?);
+                    overwritten.insert(digest, bytes);
+                }
+                let is_whole = !whole.has_dropped_from(id);
+                is_whole.then(|| (id, whole.page(id))).ok_or(StoreError::Unread(id))
+            };
+            let changed = ledger.changed_page_ids(earlier.map(|earlier| &earlier.ledger));
+            write_pages(&transaction, &mut manifest, changed.map(page))?;
+            let checkpoint = Checkpoint { ledger, anchor, manifest };
+            write_seal(&transaction, &checkpoint.summary())?;
+            transaction.commit()?;
+            open.advance(checkpoint.manifest.clone(), overwritten);
+            Ok(checkpoint)
+        })
+    }
+
+    /// Replaces the checkpoint with one that was saved to another store, or loaded from it.
+    pub fn copy(&mut self, checkpoint: &Checkpoint, from: &Disk) -> Result<(), StoreError> {
+        self.keep_if_damaged()?;
+        self.disk.with(|open| {
+            let transaction = open.database.transaction()?;
             transaction.execute("DELETE FROM pages", [])?;
-        }
-        let mut manifest = earlier.map(|earlier| earlier.manifest.clone()).unwrap_or_default();
-        let changed = ledger.changed_pages(earlier.map(|earlier| &earlier.ledger));
-        write_pages(&transaction, &mut manifest, changed)?;
-        let checkpoint = Checkpoint { ledger, anchor, manifest };
-        write_seal(&transaction, &checkpoint.summary())?;
-        transaction.commit()?;
-        Ok(checkpoint)
+            let ids = checkpoint.ledger.changed_page_ids(None);
+            let mut manifest = Manifest::default();
+            write_pages(
+                &transaction,
+                &mut manifest,
+                ids.map(|id| Ok((id, checkpoint.page(id, from)?))),
+            )?;
+            write_seal(&transaction, &checkpoint.summary())?;
+            transaction.commit()?;
+            open.advance(manifest, HashMap::new());
+            Ok(())
+        })
     }
 
     /// Writes or deletes pages from peers. The store is no checkpoint until [`Store::finish`].
@@ -278,15 +313,22 @@ impl Store {
         manifest: &mut Manifest,
         pages: Vec<(PageId, Option<Bytes>)>,
     ) -> Result<(), StoreError> {
-        let transaction = self.begin()?;
-        write_pages(&transaction, manifest, pages)?;
-        Ok(transaction.commit()?)
+        self.keep_if_damaged()?;
+        self.disk.with(|open| {
+            open.manifest = Manifest::default();
+            let transaction = open.database.transaction()?;
+            write_pages(&transaction, manifest, pages.into_iter().map(Ok))?;
+            Ok(transaction.commit()?)
+        })
     }
 
     pub(super) fn finish(&mut self, summary: &Summary) -> Result<(), StoreError> {
-        let transaction = self.begin()?;
-        write_seal(&transaction, summary)?;
-        transaction.commit()?;
+        self.keep_if_damaged()?;
+        self.disk.with(|open| {
+            let transaction = open.database.transaction()?;
+            write_seal(&transaction, summary)?;
+            Ok(transaction.commit()?)
+        })?;
         self.was_fetched = true;
         Ok(())
     }
@@ -319,12 +361,13 @@ pub(crate) fn create_numbered_folder(folder: &Path, prefix: &str) -> io::Result<
 fn write_pages(
     transaction: &Transaction,
     manifest: &mut Manifest,
-    pages: impl IntoIterator<Item = (PageId, Option<impl AsRef<[u8]>>)>,
-) -> rusqlite::Result<()> {
+    pages: impl IntoIterator<Item = Result<(PageId, Option<impl AsRef<[u8]>>), StoreError>>,
+) -> Result<(), StoreError> {
     let mut put = transaction.prepare("REPLACE INTO pages VALUES (?, ?, ?)")?;
     let mut delete = transaction.prepare("DELETE FROM pages WHERE kind = ? AND number = ?")?;
     transaction.execute_batch("DELETE FROM seal; INSERT INTO seal VALUES (NULL, NULL, NULL)")?;
-    for (id, page) in pages {
+    for page in pages {
+        let (id, page) = page?;
         let page = page.as_ref().map(AsRef::as_ref);
         match page {
             Some(bytes) => put.execute(params![id.table, id.number as i64, bytes])?,

@@ -1,6 +1,7 @@
 //! Checkpoints: on disk, damaged, and fetched from peers who may lie, die or move on.
 
 mod lenders;
+mod roots;
 
 use std::collections::HashSet;
 use std::fs;
