@@ -21,7 +21,7 @@ pub use answers::{Answers, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;
-pub use rules::{Applied, Genuine, Precheck};
+pub use rules::{Applied, Certificate, Precheck};
 pub use state::{
     Inspection, Lane, Ledger, PageId, Requester, RestoreError, Restorer, Round, Subject,
 };

@@ -22,6 +22,9 @@ use crate::starting_point::starting_point;
 use crate::state::{Checkpoint, Log, Recovery, Store, StoreError};
 use crate::{Config, Error, upgrade, witnesses};
 
+/// Most signatures in a block have been checked before, and looking a few up costs less than waking
+/// a thread. The certificates that have not share one pairing check.
+const PRECHECKS_PER_THREAD: usize = 64;
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_TIMEOUT: Duration = Duration::from_secs(30);
@@ -234,7 +237,9 @@ pub(crate) async fn apply(
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");
             applied
         } else {
-            let check = |all: &[Precheck]| all.par_iter().flat_map_iter(Precheck::run).collect();
+            let check = |ledger: &Ledger, all: &[Precheck]| {
+                all.par_chunks(PRECHECKS_PER_THREAD).for_each(|some| ledger.precheck(some));
+            };
             ledger.apply_prechecked(*height, *digest, transactions, check)
         };
         ledger.update_digest(&before);

@@ -3,13 +3,12 @@
 //! Consensus does not look inside transactions, so a liar's own blocks may hold anything. Signature
 //! checks are most of a block's cost, and only so many of them may lead to nothing.
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::HashMap;
 
 use bytes::Bytes;
 use protocol::{Action, PublicKey, Rejection, Signed, Transaction};
 
-use crate::{Genuine, Ledger, Precheck};
+use crate::{Ledger, Precheck};
 
 /// Honest leaders screen what they propose, so their blocks have no forgeries at all.
 const MAX_FORGERIES: u32 = 64;
@@ -44,16 +43,16 @@ impl Waste {
 impl Ledger {
     /// Applies the next finalized block. Whatever is not a valid transaction is passed over.
     pub fn apply(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) -> Applied {
-        self.apply_prechecked(height, digest, transactions, |_| HashSet::new())
+        self.apply_prechecked(height, digest, transactions, |_, _| ())
     }
 
-    /// Like [`Ledger::apply`], with the same result. `check` may run prechecks on many threads.
+    /// Like [`Ledger::apply`], with the same result. `check` may call [`Ledger::precheck`] on many threads.
     pub fn apply_prechecked(
         &mut self,
         height: u64,
         digest: [u8; 32],
         transactions: &[Bytes],
-        check: impl FnMut(&[Precheck]) -> HashSet<Genuine>,
+        check: impl FnMut(&Self, &[Precheck]),
     ) -> Applied {
         let applied = self.apply_transactions(height, digest, transactions, check);
         self.count_ready(transactions, false);
@@ -65,7 +64,7 @@ impl Ledger {
         height: u64,
         digest: [u8; 32],
         transactions: &[Bytes],
-        mut check: impl FnMut(&[Precheck]) -> HashSet<Genuine>,
+        mut check: impl FnMut(&Self, &[Precheck]),
     ) -> Applied {
         (self.head.height, self.head.block) = (height, digest);
         let (mut waste, mut applied) = (Waste::default(), Applied::Whole);
@@ -74,14 +73,13 @@ impl Ledger {
             let known =
                 decoded.filter(|it: &Signed<Transaction>| self.knows_action(&it.statement.action));
             let some: Vec<_> = known.filter(|it| waste.allows(&it.author)).collect();
-            self.prechecked = Some(Arc::new(check(&self.prechecks(&some))));
+            check(self, &self.prechecks(&some));
             some.into_iter().for_each(|transaction| self.apply_one(transaction, &mut waste));
             if waste.forgeries == MAX_FORGERIES {
                 applied = Applied::CutShort;
                 break;
             }
         }
-        self.prechecked = None;
         self.open_slots();
         self.challenge_queued();
         applied

@@ -175,7 +175,7 @@ impl Ledger {
             (self.head.committee, self.head.is_handover_due) = (next, false);
             self.exclude_all_verifiers();
         }
-        let applied = self.apply_transactions(height, digest, transactions, |_| <_>::default());
+        let applied = self.apply_transactions(height, digest, transactions, |_, _| ());
         self.count_ready(transactions, true);
         applied
     }

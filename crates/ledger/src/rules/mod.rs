@@ -50,7 +50,8 @@ use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 use crate::Ledger;
 pub use block::Applied;
 pub(crate) use fresh::Draw;
-pub use precheck::{Genuine, Precheck};
+pub(crate) use precheck::Genuine;
+pub use precheck::{Certificate, Precheck};
 pub(crate) use retired::Holder;
 use toll::Toll;
 

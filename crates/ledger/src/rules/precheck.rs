@@ -1,9 +1,10 @@
-//! Checking a block's signatures ahead of time, so that other threads can share that work.
+//! Checking each signature once, and a block's signatures ahead of time on other threads.
 //!
-//! This changes no outcome. A rule that needs a signature checks it, unless that very signature on
-//! that very statement has been found genuine, and only [`Precheck::run`] can say so.
+//! This changes no outcome. A rule that needs a signature checks it, unless this process has lately
+//! found that very signature genuine on that very statement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
+use std::sync::{Mutex, PoisonError};
 
 use protocol::threshold::NetworkSignature;
 use protocol::{
@@ -13,65 +14,123 @@ use serde::Serialize;
 
 use crate::Ledger;
 
-/// The signatures in one transaction.
-pub struct Precheck {
-    network: NetworkKey,
-    transaction: Signed<Transaction>,
-    /// If it is the block's first report of a beacon that the ledger has yet to learn.
-    beacon: Option<(RoundOpened, NetworkSignature)>,
-    /// If it is the first to show a lock certificate of its lane.
-    lock: Option<(Locked, NetworkSignature)>,
-}
+/// At least so many signatures are remembered, and at most twice as many, in 8 MiB. That covers
+/// ten seconds of a peak hour, and a vote reaches its block in less.
+const REMEMBERED: usize = 1 << 16;
 
-/// A signature that has been checked.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Genuine(blake3::Hash);
+/// The signatures that were lately found genuine: the newer ones, and the older.
+#[derive(Default)]
+pub(crate) struct Genuine(Mutex<[HashSet<blake3::Hash>; 2]>);
 
 impl Genuine {
-    fn of(network: &NetworkKey, statement: &impl Statement, evidence: impl Serialize) -> Self {
-        Self(blake3::hash(&codec::encode(&(statement.to_sign(network), evidence))))
+    fn contains(&self, claim: &blake3::Hash) -> bool {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|it| it.contains(claim))
     }
 
-    fn of_signed(network: &NetworkKey, signed: &Signed<impl Statement>) -> Self {
-        Self::of(network, &signed.statement, (signed.author, signed.signature))
+    fn insert(&self, claim: blake3::Hash) {
+        let [newer, older] = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if newer.len() == REMEMBERED {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(claim);
     }
 
-    fn check(network: &NetworkKey, signed: &Signed<impl Statement>) -> Option<Self> {
-        signed.is_genuine(network).then(|| Self::of_signed(network, signed))
-    }
-
-    fn certified(
-        network: &NetworkKey,
-        statement: &impl Statement,
-        signature: &NetworkSignature,
-    ) -> Option<Self> {
-        network.signed(statement, signature).then(|| Self::of(network, statement, signature))
+    fn check(&self, claim: blake3::Hash, check: impl FnOnce() -> bool) -> bool {
+        self.contains(&claim) || check().then(|| self.insert(claim)).is_some()
     }
 }
 
-impl Precheck {
-    /// Those that are genuine. Nothing inside a forged transaction is looked at.
-    pub fn run(&self) -> Vec<Genuine> {
-        let Self { network, transaction, beacon, lock } = self;
-        let Some(outer) = Genuine::check(network, transaction) else { return Vec::new() };
-        let mut found = vec![outer];
-        found.extend(beacon.and_then(|(opened, it)| Genuine::certified(network, &opened, &it)));
-        found.extend(lock.and_then(|(locked, it)| Genuine::certified(network, &locked, &it)));
-        found
+/// That `evidence` is a signature on this message. The message is encoded with its length, and an
+/// author with a signature is longer than the network's signature, so no two claims share a hash.
+fn claim(message: &[u8], evidence: impl Serialize) -> blake3::Hash {
+    blake3::hash(&codec::encode(&(message, evidence)))
+}
+
+/// A statement that the network is said to have signed, in a form that can be checked with others.
+#[derive(Clone)]
+pub struct Certificate {
+    message: Vec<u8>,
+    signature: NetworkSignature,
+}
+
+impl Certificate {
+    /// It is not checked yet.
+    pub fn new(
+        network: &NetworkKey,
+        statement: &impl Statement,
+        signature: NetworkSignature,
+    ) -> Self {
+        Self { message: statement.to_sign(network), signature }
     }
+
+    fn claim(&self) -> blake3::Hash {
+        claim(&self.message, self.signature)
+    }
+}
+
+/// The signatures in one transaction.
+pub struct Precheck {
+    transaction: Signed<Transaction>,
+    /// A beacon that the ledger has yet to learn, or a lane's lock certificate, if this transaction
+    /// is the first to show it.
+    certificate: Option<Certificate>,
 }
 
 impl Ledger {
+    /// Whether the author signed this. Clones of a ledger remember each other's findings.
+    pub fn is_genuine(&self, signed: &Signed<impl Statement>) -> bool {
+        let network = &self.genesis().key;
+        let claim = claim(&signed.statement.to_sign(network), (signed.author, signed.signature));
+        self.genuine.check(claim, || signed.is_genuine(network))
+    }
+
+    /// The same for the network's signature.
+    pub fn is_certified(&self, statement: &impl Statement, signature: &NetworkSignature) -> bool {
+        self.are_certified(&[Certificate::new(&self.genesis().key, statement, *signature)])[0]
+    }
+
+    /// Whether this certificate is remembered as genuine. It checks nothing.
+    pub fn remembers(&self, certificate: &Certificate) -> bool {
+        self.genuine.contains(&certificate.claim())
+    }
+
+    /// The same for each of many. Those that are new share one pairing check, unless one is forged.
+    pub fn are_certified(&self, certificates: &[Certificate]) -> Vec<bool> {
+        let (network, mut seen) = (&self.genesis().key, HashSet::new());
+        let claims = Vec::from_iter(certificates.iter().map(Certificate::claim));
+        let is_new = |(_, claim): &(_, &_)| !self.genuine.contains(claim) && seen.insert(**claim);
+        let new = Vec::from_iter(certificates.iter().zip(&claims).filter(is_new));
+        let signed = Vec::from_iter(new.iter().map(|(it, _)| (&it.message[..], it.signature)));
+        let are_all_genuine = signed.len() > 1 && network.signed_all(&signed);
+        let mut forged = HashSet::new();
+        for ((_, &claim), one) in new.into_iter().zip(signed) {
+            match are_all_genuine || network.signed_all(&[one]) {
+                true => self.genuine.insert(claim),
+                false => _ = forged.insert(claim),
+            }
+        }
+        claims.iter().map(|claim| !forged.contains(claim)).collect()
+    }
+
+    /// Checks these signatures, and remembers the genuine ones. Nothing inside a forged transaction
+    /// is looked at.
+    pub fn precheck(&self, all: &[Precheck]) {
+        let genuine = all.iter().filter(|it| self.is_genuine(&it.transaction));
+        self.are_certified(&Vec::from_iter(genuine.filter_map(|it| it.certificate.clone())));
+    }
+
     /// The checks that applying these transactions is likely to need.
     pub(super) fn prechecks(&self, transactions: &[Signed<Transaction>]) -> Vec<Precheck> {
         let is_wanted = |it: &&Signed<_>| !self.is_moot(it) && self.check_cheaply(it).is_ok();
         let wanted = transactions.iter().filter(is_wanted).cloned();
-        let (mut rounds, mut lanes) = (BTreeSet::new(), BTreeSet::new());
-        let precheck = |transaction| Precheck {
-            network: self.genesis().key,
-            beacon: self.new_beacon(&transaction).filter(|(opened, _)| rounds.insert(opened.round)),
-            lock: self.new_lock(&transaction, &mut lanes),
-            transaction,
+        let (network, mut rounds, mut lanes) =
+            (&self.genesis().key, BTreeSet::new(), BTreeSet::new());
+        let precheck = |transaction| {
+            let beacon = self.new_beacon(&transaction).filter(|(it, _)| rounds.insert(it.round));
+            let beacon = beacon.map(|(it, signature)| Certificate::new(network, &it, signature));
+            let lock = self.new_lock(&transaction, &mut lanes);
+            let lock = lock.map(|(it, signature)| Certificate::new(network, &it, signature));
+            Precheck { transaction, certificate: beacon.or(lock) }
         };
         wanted.map(precheck).collect()
     }
@@ -98,23 +157,5 @@ impl Ledger {
         let seat = self.head.committee.seat_of(&report.author)?;
         let round = self.round(round).filter(|it| it.beacon.is_none())?;
         (!round.forgers.contains(&seat)).then_some((round.opened, beacon))
-    }
-
-    pub(super) fn is_genuine(&self, signed: &Signed<impl Statement>) -> bool {
-        let network = &self.genesis().key;
-        self.prechecked.as_ref().is_some_and(|it| it.contains(&Genuine::of_signed(network, signed)))
-            || signed.is_genuine(network)
-    }
-
-    pub(super) fn is_certified(
-        &self,
-        statement: &impl Statement,
-        signature: &NetworkSignature,
-    ) -> bool {
-        let network = &self.genesis().key;
-        self.prechecked
-            .as_ref()
-            .is_some_and(|it| it.contains(&Genuine::of(network, statement, signature)))
-            || network.signed(statement, signature)
     }
 }

@@ -22,7 +22,7 @@ mod sector;
 mod table;
 mod tail;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
@@ -63,8 +63,9 @@ pub(crate) use tail::{
     BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
 };
 
+use crate::RULES_VERSION;
+use crate::rules::Genuine;
 use crate::upgrade::Ballot;
-use crate::{Genuine, RULES_VERSION};
 
 /// The whole state of a network. Cloning it is cheap, whatever its size.
 #[derive(Clone)]
@@ -72,8 +73,8 @@ pub struct Ledger {
     genesis: Arc<Genesis>,
     pub(crate) head: Head,
     pub(crate) tables: Tables,
-    /// While a block is being applied, its signatures that need no second check. It is not state.
-    pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
+    /// Signatures that need no second check. All clones share them, and they are not state.
+    pub(crate) genuine: Arc<Genuine>,
     /// The votes for the next version of the rules. It is not state either.
     pub(crate) ballot: Ballot,
 }
@@ -368,7 +369,7 @@ impl Ledger {
 
     fn resuming(genesis: Genesis, head: Head, tables: Tables) -> Self {
         let ballot = Ballot::new(head.rules + 1, head.height);
-        Self { genesis: Arc::new(genesis), head, tables, prechecked: None, ballot }
+        Self { genesis: Arc::new(genesis), head, tables, genuine: Arc::default(), ballot }
     }
 
     /// What a [`Restorer`] makes of these pages, on one thread.
