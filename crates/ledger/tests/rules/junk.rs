@@ -1,7 +1,7 @@
 //! A lying leader's own blocks may hold anything, and must still be quick to apply.
 
 use bytes::Bytes;
-use ledger::{Applied, Precheck};
+use ledger::{Applied, Ledger};
 use protocol::*;
 
 use crate::world::*;
@@ -15,14 +15,20 @@ fn apply(junk: impl Fn(&mut World, u64) -> Signed<Transaction>) -> (usize, Appli
     block.push(world.sign(&payer(), transfer));
     let block: Vec<Bytes> = block.iter().map(|it| codec::encode(it).into()).collect();
 
-    let (height, mut plain, mut checks) = (world.ledger.height() + 1, world.ledger.clone(), 0);
-    let applied = world.ledger.apply_prechecked(height, [0; 32], &block, |all| {
+    let (height, mut plain, mut checks) = (world.ledger.height() + 1, unshared(&world.ledger), 0);
+    let applied = world.ledger.apply_prechecked(height, [0; 32], &block, |ledger, all| {
         checks += all.len();
-        all.iter().flat_map(Precheck::run).collect()
+        ledger.precheck(all);
     });
     assert_eq!(plain.apply(height, [0; 32], &block), applied);
     assert!(plain.changed_pages(None).eq(world.ledger.changed_pages(None)));
     (checks, applied, world.balance(&payer()) < FUNDS)
+}
+
+/// A clone would remember the signatures that the original finds genuine.
+fn unshared(ledger: &Ledger) -> Ledger {
+    let pages = ledger.changed_pages(None).filter_map(|(id, page)| Some((id, page?)));
+    Ledger::restore(ledger.genesis().clone(), pages).unwrap()
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{group::Share, sharing::Mode, variant::MinSig};
 use commonware_utils::{N3f1, NZU32};
-use ledger::{Answers, Ledger, Precheck, Summons};
+use ledger::{Answers, Ledger, Summons};
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::Target;
 use protocol::calls::question::{
@@ -188,9 +188,8 @@ impl World {
         let encoded: Vec<_> = transactions.iter().map(|t| codec::encode(t).into()).collect();
         let height = self.ledger.height() + 1;
         let digest = proof::Seed::of(&height.to_le_bytes()).0;
-        let check = |all: &[Precheck]| all.iter().flat_map(Precheck::run).collect();
         let watched = self.watcher.map(|watcher| (watcher, self.ledger.clone()));
-        self.ledger.apply_prechecked(height, digest, &encoded, check);
+        self.ledger.apply_prechecked(height, digest, &encoded, Ledger::precheck);
         if let Some((watcher, before)) = watched {
             watcher(&before, &self.ledger);
         }
