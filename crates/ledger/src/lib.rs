@@ -17,7 +17,7 @@ mod rules;
 mod state;
 pub mod upgrade;
 
-pub use answers::{Answers, Summons};
+pub use answers::{Answers, Directory, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
 pub use protocol::RULES_VERSION;

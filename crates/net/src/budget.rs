@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
@@ -17,7 +17,7 @@ const PROOF_CALLER_BYTES: usize = 16 << 20;
 
 pub(crate) struct Budget {
     caller_bytes: usize,
-    stranger_bytes: usize,
+    stranger_bytes: AtomicUsize,
     held: Mutex<Held>,
     charges: AtomicU64,
 }
@@ -63,7 +63,11 @@ impl Budget {
     /// So many bytes on each class for one key, and so many for all strangers together.
     pub(crate) fn new(caller_bytes: usize, stranger_bytes: usize) -> Arc<Self> {
         let (held, charges) = Default::default();
-        Arc::new(Self { caller_bytes, stranger_bytes, held, charges })
+        Arc::new(Self { caller_bytes, stranger_bytes: stranger_bytes.into(), held, charges })
+    }
+
+    pub(crate) fn resize(&self, stranger_bytes: usize) {
+        self.stranger_bytes.store(stranger_bytes, Ordering::Relaxed);
     }
 
     /// A charge of nothing yet.
@@ -134,7 +138,8 @@ impl Charge {
         }
         if let Some(stranger) = &self.stranger {
             let commons = held.by_strangers.entry(self.caller.1).or_default();
-            if !commons.make_room(stranger.source, bytes, self.budget.stranger_bytes) {
+            let most_bytes = self.budget.stranger_bytes.load(Ordering::Relaxed);
+            if !commons.make_room(stranger.source, bytes, most_bytes) {
                 return false;
             }
             commons.add(stranger, self.id, bytes);

@@ -33,15 +33,38 @@ pub struct Limits {
     pub transfer_timeout: Duration,
 }
 
+/// How many peers the default limits are for.
+const DEFAULT_PEERS: usize = 3000;
+
+/// Strangers who could use up the descriptors would lock out trusted keys as well.
+fn share_of_open_files(parts: u64) -> usize {
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (open_files / parts).try_into().unwrap_or(usize::MAX)
+}
+
+impl Limits {
+    /// These limits, with those on all strangers together raised in proportion if there are over
+    /// 3,000 peers, as far as the process may open files.
+    pub fn for_peers(&self, peers: usize) -> Self {
+        let raise = |limit: usize| limit.saturating_mul(peers.max(DEFAULT_PEERS)) / DEFAULT_PEERS;
+        let within = |limit, parts| raise(limit).min(share_of_open_files(parts)).max(limit);
+        Self {
+            handshakes: within(self.handshakes, 8),
+            stranger_connections: within(self.stranger_connections, 2),
+            stranger_connection_bytes: raise(self.stranger_connection_bytes),
+            stranger_bytes: raise(self.stranger_bytes),
+            ..*self
+        }
+    }
+}
+
 impl Default for Limits {
     /// Sized for 3,000 peers, if the process may open enough files: raise that limit first.
     fn default() -> Self {
-        // Strangers who could use up the descriptors would lock out trusted keys as well.
-        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
-            handshakes: (open_files / 8).min(4096) as usize,
+            handshakes: share_of_open_files(8).min(4096),
             handshake_timeout: Duration::from_secs(5),
-            stranger_connections: (open_files / 2).min(12_288) as usize,
+            stranger_connections: share_of_open_files(2).min(12_288),
             stranger_connection_bytes: 2 << 30,
             connections_per_key: 32,
             streams: 512,

@@ -55,6 +55,7 @@ pub(crate) struct Routes {
     pub(crate) cookies: Option<Arc<dyn CookieIssuer>>,
     pub(crate) offers_to: Option<watch::Receiver<Vec<Peer>>>,
     pub(crate) offered: Option<Offered>,
+    pub(crate) peers: Option<watch::Receiver<usize>>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
     trusted_runtime: Option<Handle>,
@@ -153,6 +154,12 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// Keeps an unused socket open to each of these peers, over which it can call if it cannot dial.
     pub fn offer_sockets_to(mut self, peers: watch::Receiver<Vec<Peer>>) -> Self {
         self.routes.offers_to = Some(peers);
+        self
+    }
+
+    /// Raises the [limits](crate::Limits::for_peers) on all strangers together as this number grows.
+    pub fn size_for(mut self, peers: watch::Receiver<usize>) -> Self {
+        self.routes.peers = Some(peers);
         self
     }
 

@@ -12,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 
 /// The connections that are seated, in groups such as their addresses.
 pub struct Seats<G> {
-    in_all: usize,
     per_group: usize,
     holders: Mutex<Holders<G>>,
 }
@@ -20,6 +19,7 @@ pub struct Seats<G> {
 struct Holders<G> {
     /// Each group's holders by their order of arrival, with the means to close each.
     groups: HashMap<G, BTreeMap<u64, CancellationToken>>,
+    in_all: usize,
     seated: usize,
     arrivals: u64,
 }
@@ -34,8 +34,12 @@ pub struct Seat<'a, G: Copy + Eq + Hash> {
 impl<G: Copy + Eq + Hash> Seats<G> {
     /// So many seats in all, and at most so many for one group.
     pub fn new(in_all: usize, per_group: usize) -> Self {
-        let holders = Holders { groups: HashMap::new(), seated: 0, arrivals: 0 };
-        Self { in_all, per_group, holders: Mutex::new(holders) }
+        let holders = Holders { groups: HashMap::new(), in_all, seated: 0, arrivals: 0 };
+        Self { per_group, holders: Mutex::new(holders) }
+    }
+
+    pub(crate) fn resize(&self, in_all: usize) {
+        lock(&self.holders).in_all = in_all;
     }
 
     /// Seats a connection. `close` is cancelled if it later loses the seat.
@@ -48,7 +52,7 @@ impl<G: Copy + Eq + Hash> Seats<G> {
         members.insert(arrival, close.clone());
         if members.len() > self.per_group {
             holders.close_oldest(group);
-        } else if holders.seated > self.in_all {
+        } else if holders.seated > holders.in_all {
             let largest = holders.largest_group().unwrap_or(group);
             holders.close_oldest(largest);
         }

@@ -80,6 +80,7 @@ impl Server {
         let _on_drop = close_all.drop_guard_ref();
         let offering = self.clone().offer_to_all(close_all.clone());
         let _offering = AbortOnDropHandle::new(tokio::spawn(offering));
+        let _resizing = AbortOnDropHandle::new(tokio::spawn(self.clone().follow_peers()));
         loop {
             match listener.accept().await {
                 Ok((socket, from)) => self.start_attending(socket, from, close_all.child_token()),
@@ -88,6 +89,18 @@ impl Server {
                     sleep(ACCEPT_RETRY_PAUSE).await;
                 }
             }
+        }
+    }
+
+    async fn follow_peers(self: Arc<Self>) {
+        let Some(mut peers) = self.service.routes.peers.clone() else { return };
+        peers.mark_changed();
+        while peers.changed().await.is_ok() {
+            let limits = self.service.limits.for_peers(*peers.borrow_and_update());
+            self.handshakes.resize(limits.handshakes);
+            self.strangers.resize(limits.stranger_connections);
+            self.service.connections.resize(limits.stranger_connection_bytes);
+            self.service.budget.resize(limits.stranger_bytes);
         }
     }
 

@@ -177,6 +177,11 @@ impl Ledger {
         segments
     }
 
+    /// How many nodes have ever registered.
+    pub fn node_count(&self) -> usize {
+        self.tables.nodes.len() as usize
+    }
+
     /// The keys of the registered nodes.
     pub fn node_keys(&self) -> impl Iterator<Item = PublicKey> {
         self.tables.nodes.iter().map(|(_, node)| node.key)

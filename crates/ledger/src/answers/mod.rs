@@ -12,6 +12,7 @@ mod tails;
 use protocol::calls::question::Question;
 use protocol::{Tick, Transaction};
 
+pub use directory::Directory;
 pub(crate) use duties::Origin;
 pub use duties::Summons;
 

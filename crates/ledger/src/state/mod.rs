@@ -58,7 +58,7 @@ pub use restorer::Restorer;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Outage, Purpose, WindowDates};
 pub(crate) use sector::{Avoided, Seat, Sector};
-use table::Table;
+pub(crate) use table::Table;
 pub(crate) use tail::{
     BatchKey, Commit, MaskedSegment, ReplicaTail, SavedBatch, SealCheck, SlotCount, Tail,
 };

@@ -36,3 +36,24 @@ fn the_directory_sends_only_the_pages_that_have_changed() {
     let [page] = world.ask(changes).try_into().unwrap();
     assert_eq!((page.number, page.members.len(), page.departed), (1, 4, vec![node]));
 }
+
+#[test]
+fn a_directory_that_is_kept_answers_as_a_new_one_whichever_way_the_ledger_moves() {
+    let nodes = DIRECTORY_PAGE_NODES as u32;
+    let mut world = World::new(nodes, 3);
+    let mut ledgers = vec![world.ledger.clone()];
+    world.add_node(nodes, 0);
+    ledgers.push(world.ledger.clone());
+    world.must(&key("operator", 1), Action::Leave { node: key("node", 1).public() });
+    world.windows(2);
+    ledgers.push(world.ledger.clone());
+
+    let (mut kept, all) = (ledger::Directory::default(), DirectoryChanges { known: Vec::new() });
+    let mut sizes = Vec::new();
+    for ledger in [0, 1, 1, 2, 0, 2].map(|index| &ledgers[index]) {
+        let pages = kept.answer(ledger, &all);
+        assert_eq!(pages, ledger::Directory::default().answer(ledger, &all));
+        sizes.push(pages.iter().map(|page| page.members.len() as u32).sum::<u32>() - nodes);
+    }
+    assert_eq!(sizes, [0, 1, 1, 0, 0, 0]);
+}

@@ -114,6 +114,18 @@ async fn strangers_cannot_take_a_trusted_keys_connections() {
 }
 
 #[tokio::test]
+async fn strangers_get_more_connections_when_the_server_has_more_peers() {
+    let (role, (peers, counted)) = (Role::default(), tokio::sync::watch::channel(0));
+    let limits = Limits { stranger_connections: 3, ..Limits::default() };
+    let server = Server::start(role.router().size_for(counted), limits).await;
+    peers.send_replace(12_000);
+
+    let calls: Vec<_> = (0..20).map(|_| call(&stranger(), &server.peer, Hang(zeros(1)))).collect();
+    let ended = || calls.iter().filter(|call| call.is_finished()).count();
+    until(async || (role.hanging(), ended()) == (12, 8)).await;
+}
+
+#[tokio::test]
 async fn a_key_with_too_many_connections_loses_its_oldest() {
     let (role, peer) = serve(Limits { connections_per_key: 1, ..Limits::default() }).await;
     let key = SecretKey::generate();

@@ -4,6 +4,7 @@ mod call_back;
 mod history;
 mod lanes;
 mod ration;
+mod room;
 mod stamps;
 mod uplink;
 mod watchlist;
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use consensus::Class;
 use daemon::{Jobs, lock};
 use fair::Weight;
-use ledger::{Answers, Ledger};
+use ledger::{Answers, Directory, Ledger};
 use net::Router;
 use proof::PAGE_BYTES;
 use protocol::calls::directory::DirectoryChanges;
@@ -49,14 +50,13 @@ use crate::rounds::{Health, Pulse};
 use crate::shared::{Head, Shared};
 use crate::state::{AncestorOf, FetchParts, ListCheckpoints};
 use ration::{Ration, Rations};
+use room::PromptCalls;
 pub(crate) use stamps::Stamps;
 use watchlist::Watchlist;
 
 /// How long a call waits for an answer before it is told to ask again.
 const LONG_POLL: Duration = Duration::from_secs(5);
-/// Calls that wait for the next block, of all callers together.
-const MAX_PROMPT_CALLS: usize = 16_384;
-/// Each of those makes all of them look less often, so that looking takes a bounded share of a core.
+/// Each call that waits for the next block makes all of them look less often, so that looking takes a bounded share of a core.
 const PAUSE_PER_PROMPT_CALL: Duration = Duration::from_micros(10);
 /// Between looks at a question that is costly and in no hurry.
 const BULKY_PAUSE: Duration = Duration::from_millis(250);
@@ -73,7 +73,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Desk {
     shared: Arc<Shared>,
     rations: Rations,
-    prompt_calls: Semaphore,
+    prompt_calls: PromptCalls,
+    directory: Mutex<Directory>,
     watchlist: Arc<Watchlist>,
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
@@ -90,11 +91,11 @@ pub(crate) fn router(
     let watchlist = Arc::<Watchlist>::default();
     jobs.spawn("watchlist", watch(shared.clone(), watchlist.clone()));
     jobs.spawn("weights", crate::weights::keep_counting(shared.clone()));
-    let prompt_calls = Semaphore::new(MAX_PROMPT_CALLS);
     let desk = Desk {
         shared: shared.clone(),
         rations: Rations::default(),
-        prompt_calls,
+        prompt_calls: PromptCalls::default(),
+        directory: Mutex::default(),
         watchlist,
         committee: Mutex::default(),
         lanes: <_>::default(),
@@ -102,7 +103,10 @@ pub(crate) fn router(
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);
+    let (nodes, counted) = tokio::sync::watch::channel(0);
+    jobs.spawn("room", room::follow_the_ledger(desk.clone(), nodes));
     Router::new(desk.clone())
+        .size_for(counted)
         .pace(uplink::shares(desk.clone()))
         .cookies(desk.clone())
         .trust(move |key| shared.is_verifier(key))
@@ -161,7 +165,7 @@ pub(crate) fn router(
         .route(|desk, caller, asked @ RepairsFor { node, .. }| {
             standing(desk, caller, asked, move |ledger| ledger.has_repairs(node))
         })
-        .route(bulky::<DirectoryChanges>)
+        .route(directory)
         .route(bulky::<SectorsOf>)
         .route(bulky::<LossesOf>)
         .route(bulky::<RosterOf>)
@@ -397,7 +401,26 @@ async fn standing<Q: Question>(
 where
     Ledger: Answers<Q>,
 {
-    let (ration, question) = (desk.ration(caller), Arc::new(question));
+    answer_at_length(desk, caller, may_answer, move |ledger| ledger.answer(&question)).await
+}
+
+async fn directory(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    asked: DirectoryChanges,
+) -> <DirectoryChanges as Call>::Reply {
+    let kept = desk.clone();
+    let answer = move |ledger: &Ledger| Some(lock(&kept.directory).answer(ledger, &asked));
+    answer_at_length(desk, caller, |_| true, answer).await
+}
+
+async fn answer_at_length<T: Send + 'static>(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    may_answer: impl Fn(&Ledger) -> bool + Copy + Send + Sync + 'static,
+    answer: impl Fn(&Ledger) -> Option<T> + Send + Sync + 'static,
+) -> Option<T> {
+    let (ration, answer) = (desk.ration(caller), Arc::new(answer));
     let _waiting = desk.take_place(&ration.waiting)?;
     desk.defer_if_unsure().await;
     let answered = async {
@@ -405,8 +428,8 @@ where
             desk.watchlist.until(may_answer).await;
         }
         loop {
-            let (shared, question) = (desk.shared.clone(), question.clone());
-            match desk.work(&ration, move || shared.level_head()?.ledger.answer(&*question)).await {
+            let (shared, answer) = (desk.shared.clone(), answer.clone());
+            match desk.work(&ration, move || answer(&shared.level_head()?.ledger)).await {
                 Some(answer) => return answer,
                 None => desk.watchlist.until(may_answer).await,
             }
@@ -480,8 +503,7 @@ impl Desk {
         let _places = (self.take_place(&ration.waiting)?, self.take_place(&self.prompt_calls)?);
         let found = async {
             loop {
-                let crowd = MAX_PROMPT_CALLS - self.prompt_calls.available_permits();
-                sleep(PAUSE_PER_PROMPT_CALL * crowd as u32).await;
+                sleep(PAUSE_PER_PROMPT_CALL * self.prompt_calls.waiting() as u32).await;
                 heads.mark_unchanged();
                 match self.shared.level_head().map(|head| look(&head)) {
                     Some(Some(found)) => return found,

@@ -16,8 +16,9 @@ const PULSES_PER_S: u32 = 1000;
 const CALL_BACKS_PER_S: u32 = 5;
 /// Of replies that are sent without waiting for a share of the uplink.
 pub(super) const UNPACED_BYTES_PER_S: u32 = 64 << 10;
-/// Rations that are not in use are forgotten when there are this many.
-const MAX_RATIONS: usize = 16_384;
+/// Rations that are not in use are forgotten when there are this many, or twice as many as were in
+/// use the last time. Every node keeps its own in use, and no number of nodes makes this frequent.
+const LEAST_KEPT_RATIONS: usize = 16_384;
 
 pub(super) struct Ration {
     pub(super) waiting: Semaphore,
@@ -43,7 +44,8 @@ impl Default for Ration {
 
 #[derive(Default)]
 pub(super) struct Rations {
-    known: Mutex<HashMap<PublicKey, Arc<Ration>>>,
+    /// With how many were in use when the others were last forgotten.
+    known: Mutex<(HashMap<PublicKey, Arc<Ration>>, usize)>,
     strangers: Arc<Ration>,
 }
 
@@ -52,9 +54,10 @@ impl Rations {
         if !is_known {
             return self.strangers.clone();
         }
-        let mut known = lock(&self.known);
-        if known.len() >= MAX_RATIONS {
+        let (known, in_use) = &mut *lock(&self.known);
+        if known.len() >= LEAST_KEPT_RATIONS.max(2 * *in_use) {
             known.retain(|_, ration| Arc::strong_count(ration) > 1);
+            *in_use = known.len();
         }
         known.entry(caller).or_default().clone()
     }

@@ -49,7 +49,8 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
         shared: shared.into(),
         lanes: <_>::default(),
         rations: Rations::default(),
-        prompt_calls: Semaphore::new(1),
+        prompt_calls: <_>::default(),
+        directory: <_>::default(),
         watchlist: Arc::default(),
         committee: Mutex::default(),
     };
