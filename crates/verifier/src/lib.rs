@@ -11,6 +11,7 @@
 mod absentees;
 mod agreement;
 pub mod backup;
+mod certificates;
 mod config;
 mod continuity;
 mod error;

@@ -7,11 +7,14 @@ use std::sync::Arc;
 use daemon::Priority;
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::certificates::Certificates;
+
 pub(crate) struct Workers {
     /// Signs and combines shares of beacons.
     pub(crate) beacons: Pool,
     /// Checks and signs what receipts wait for.
     pub(crate) lanes: ShortJobs,
+    pub(crate) certificates: Certificates,
     /// Applies blocks. Most of that is checking signatures, which its threads share.
     pub(crate) blocks: Pool,
     /// Picks leaves and checks openings.
@@ -31,6 +34,7 @@ impl Workers {
         Ok(Self {
             beacons: Pool::start("beacons", 2, None)?,
             lanes: ShortJobs(Arc::new(Semaphore::new(threads(8)))),
+            certificates: Certificates::start()?,
             blocks: Pool::start("blocks", threads(4), None)?,
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,

@@ -3,7 +3,7 @@
 //! This changes no outcome. A rule that needs a signature checks it, unless this process has lately
 //! found that very signature genuine on that very statement.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Mutex, PoisonError};
 
 use protocol::threshold::NetworkSignature;
@@ -33,10 +33,6 @@ impl Genuine {
             *older = std::mem::take(newer);
         }
         newer.insert(claim);
-    }
-
-    fn check(&self, claim: blake3::Hash, check: impl FnOnce() -> bool) -> bool {
-        self.contains(&claim) || check().then(|| self.insert(claim)).is_some()
     }
 }
 
@@ -81,12 +77,13 @@ impl Ledger {
     pub fn is_genuine(&self, signed: &Signed<impl Statement>) -> bool {
         let network = &self.genesis().key;
         let claim = claim(&signed.statement.to_sign(network), (signed.author, signed.signature));
-        self.genuine.check(claim, || signed.is_genuine(network))
+        self.genuine.contains(&claim)
+            || signed.is_genuine(network).then(|| self.genuine.insert(claim)).is_some()
     }
 
     /// The same for the network's signature.
     pub fn is_certified(&self, statement: &impl Statement, signature: &NetworkSignature) -> bool {
-        self.are_certified(&[Certificate::new(&self.genesis().key, statement, *signature)])[0]
+        self.are_all_certified(&[Certificate::new(&self.genesis().key, statement, *signature)])
     }
 
     /// Whether this certificate is remembered as genuine. It checks nothing.
@@ -94,29 +91,27 @@ impl Ledger {
         self.genuine.contains(&certificate.claim())
     }
 
-    /// The same for each of many. Those that are new share one pairing check, unless one is forged.
-    pub fn are_certified(&self, certificates: &[Certificate]) -> Vec<bool> {
-        let (network, mut seen) = (&self.genesis().key, HashSet::new());
-        let claims = Vec::from_iter(certificates.iter().map(Certificate::claim));
-        let is_new = |(_, claim): &(_, &_)| !self.genuine.contains(claim) && seen.insert(**claim);
-        let new = Vec::from_iter(certificates.iter().zip(&claims).filter(is_new));
-        let signed = Vec::from_iter(new.iter().map(|(it, _)| (&it.message[..], it.signature)));
-        let are_all_genuine = signed.len() > 1 && network.signed_all(&signed);
-        let mut forged = HashSet::new();
-        for ((_, &claim), one) in new.into_iter().zip(signed) {
-            match are_all_genuine || network.signed_all(&[one]) {
-                true => self.genuine.insert(claim),
-                false => _ = forged.insert(claim),
-            }
+    /// Whether every one of these is genuine. Those that are new share one pairing check.
+    pub fn are_all_certified(&self, certificates: &[Certificate]) -> bool {
+        let claimed = certificates.iter().map(|it| (it.claim(), (&it.message[..], it.signature)));
+        let new: HashMap<_, _> =
+            claimed.filter(|(claim, _)| !self.genuine.contains(claim)).collect();
+        let are_genuine =
+            new.is_empty() || self.genesis().key.signed_all(&Vec::from_iter(new.values().copied()));
+        if are_genuine {
+            new.into_keys().for_each(|claim| self.genuine.insert(claim));
         }
-        claims.iter().map(|claim| !forged.contains(claim)).collect()
+        are_genuine
     }
 
     /// Checks these signatures, and remembers the genuine ones. Nothing inside a forged transaction
     /// is looked at.
     pub fn precheck(&self, all: &[Precheck]) {
         let genuine = all.iter().filter(|it| self.is_genuine(&it.transaction));
-        self.are_certified(&Vec::from_iter(genuine.filter_map(|it| it.certificate.clone())));
+        let certificates = Vec::from_iter(genuine.filter_map(|it| it.certificate.clone()));
+        if !self.are_all_certified(&certificates) && certificates.len() > 1 {
+            certificates.chunks(1).for_each(|one| _ = self.are_all_certified(one));
+        }
     }
 
     /// The checks that applying these transactions is likely to need.

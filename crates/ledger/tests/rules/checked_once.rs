@@ -10,23 +10,22 @@ fn committee(epoch: u32) -> Committee {
 }
 
 #[test]
-fn a_group_is_told_apart_and_only_its_genuine_certificates_are_remembered() {
+fn a_group_passes_and_is_remembered_only_if_all_of_it_is_genuine() {
     let world = World::new(3, 3);
     let (ledger, network) = (&world.ledger, &world.ledger.genesis().key);
     let certificate = |(said, signed)| {
         Certificate::new(network, &committee(said), world.network_signature(&committee(signed)))
     };
+    let check = |group: &[(u32, u32)]| {
+        let group = Vec::from_iter(group.iter().copied().map(certificate));
+        let are_certified = ledger.are_all_certified(&group);
+        (are_certified, group.iter().filter(|it| ledger.clone().remembers(it)).count())
+    };
     // The signatures that are swapped have the right sum.
-    let group = [(1, 1), (2, 3), (3, 2), (1, 1), (2, 3), (4, 4)].map(certificate);
-    let expected = [true, false, false, true, false, true];
-    assert_eq!(ledger.are_certified(&group), expected);
-    assert_eq!(group.each_ref().map(|it| ledger.clone().remembers(it)), expected);
-    assert_eq!(ledger.are_certified(&group), expected);
-    assert_eq!(
-        ledger.are_certified(&[(5, 5), (6, 6), (1, 4)].map(certificate)),
-        [true, true, false]
-    );
-    assert_eq!(ledger.are_certified(&[(7, 7), (8, 8)].map(certificate)), [true, true]);
+    assert_eq!(check(&[(1, 1), (2, 3), (3, 2)]), (false, 0));
+    assert_eq!(check(&[(1, 1), (2, 2), (1, 1)]), (true, 3));
+    assert_eq!(check(&[(1, 1), (1, 2)]), (false, 1));
+    assert_eq!(check(&[(2, 2), (3, 3), (4, 2)]), (false, 1));
 }
 
 #[test]

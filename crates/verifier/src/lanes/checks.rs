@@ -12,6 +12,7 @@ use protocol::{
 };
 
 use super::voter::unclosed;
+use crate::certificates::Certificates;
 
 /// A [`Commit`] whose signatures are those of its lane's owner and nodes.
 #[derive(Debug, Clone)]
@@ -27,17 +28,17 @@ impl Commits {
     /// Checks every signature.
     pub fn check(ledger: &Ledger, Commit(batches): &Commit) -> Result<Self, LaneError> {
         let first = batches.first().ok_or(LaneError::Invalid)?.header.statement;
-        let (terms, network) = (&unclosed(ledger, first.lane)?.terms, &ledger.genesis().key);
+        let terms = &unclosed(ledger, first.lane)?.terms;
         let mut checked = Self { first: first.index, last: first, signed: Vec::new() };
         for (index, SignedBatch { header, commits }) in (u64::from(first.index)..).zip(batches) {
             checked.last = header.statement;
             require(checked.last.lane == terms.id && u64::from(checked.last.index) == index)?;
             require((1..=REPLICAS).contains(&commits.len()))?;
-            require(header.author == terms.owner && header.is_genuine(network))?;
+            require(header.author == terms.owner && ledger.is_genuine(header))?;
             for commit in commits {
                 let seat = terms.seat_of(&commit.author).ok_or(LaneError::Invalid)?;
                 require(
-                    commit.statement.header == checked.last.hash() && commit.is_genuine(network),
+                    commit.statement.header == checked.last.hash() && ledger.is_genuine(commit),
                 )?;
                 checked.signed.push((seat, header.statement, commit.statement));
             }
@@ -54,6 +55,15 @@ impl GenuineLock {
     /// Checks the signature, which takes over a millisecond.
     pub fn check(network: &NetworkKey, lock: Certified<Locked>) -> Result<Self, LaneError> {
         require(lock.is_genuine(network)).map(|()| Self(lock))
+    }
+
+    /// The same, together with others, and once for the lane and for the block that will carry it.
+    pub(crate) async fn check_among(
+        certificates: &Certificates,
+        ledger: &Ledger,
+        lock: Certified<Locked>,
+    ) -> Result<Self, LaneError> {
+        require(certificates.check(ledger, &lock).await).map(|()| Self(lock))
     }
 }
 

@@ -98,7 +98,8 @@ async fn count_openings(
     let asked = challenge.batch();
     // The turn comes first, or a caller with a long queue would hold up the others at the cache.
     let _turn = ration.working.acquire().await;
-    let check = shared.workers.lanes.run(move || GenuineLock::check(&network, certificate));
+    let head = shared.head().ok_or(LaneError::Pending)?;
+    let check = GenuineLock::check_among(&shared.workers.certificates, &head.ledger, certificate);
     let genuine = cell(&desk.lanes.locks, &call.lock).get_or_init(|| check).await.clone()?;
     let check = move || {
         let passed = challenge.check(&network, genuine, &call);
