@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use ledger::synthetic::list_data_roots;
+use ledger::synthetic::give_data_roots;
 use rig::Role;
 use verifier::state::Store;
 
@@ -11,6 +11,9 @@ use crate::member::Member;
 use crate::plan::{Plan, Port, key_of};
 use crate::state;
 use crate::swarm::Specimen;
+
+/// Each write passes whole through the store's log, so short ones need less disk and memory.
+const SECTORS_PER_WRITE: u64 = 1 << 19;
 
 /// Takes part in the ceremony, and leaves the ledger where the verifier looks for its checkpoint.
 pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
@@ -35,11 +38,14 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let genesis = plan.genesis(anchor.sharing().public().into());
     let network_file = verifier.network_file(&genesis)?;
     verifier.write_config(&verifier::Config { network_file, ..config });
-    // Two writes need less disk than one, since each passes whole through the store's log.
-    let mut store = Store::open(&verifier.data_dir)?;
-    let bare = store.save(state::build(plan, genesis)?, codec::encode(&anchor).into(), None)?;
-    let mut ledger = bare.ledger.clone();
-    list_data_roots(&mut ledger, &Specimen::new(plan)?.roots.data);
-    store.save(ledger, bare.anchor.clone(), Some(&bare))?;
+    let (mut store, anchor) = (Store::open(&verifier.data_dir)?, codec::encode(&anchor));
+    let mut saved = store.save(state::build(plan, genesis)?, anchor.into(), None)?;
+    let (roots, sectors) = (Specimen::new(plan)?.roots.data, state::tail_sector(plan, 0).0);
+    for first in (0..sectors).step_by(SECTORS_PER_WRITE as usize) {
+        let mut ledger = saved.ledger.clone();
+        ledger.drop_stored_roots(&saved.ledger);
+        give_data_roots(&mut ledger, first..sectors.min(first + SECTORS_PER_WRITE), &roots);
+        saved = store.save(ledger, saved.anchor.clone(), Some(&saved))?;
+    }
     Ok(())
 }
