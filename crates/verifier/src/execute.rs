@@ -19,7 +19,7 @@ use crate::publish::{Due, Publisher};
 use crate::retention::Retention;
 use crate::shared::Shared;
 use crate::starting_point::starting_point;
-use crate::state::{Checkpoint, Log, Recovery, Store, StoreError};
+use crate::state::{Checkpoint, Log, Recovery, Store, StoreError, scrub};
 use crate::{Config, Error, upgrade, witnesses};
 
 /// Most signatures in a block have been checked before, and looking a few up costs less than waking
@@ -114,6 +114,7 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
             let ended = tokio::select! {
                 ended = execute(shared, ledger, &handle, &mut blocks, checkpoints, &executed) => ended,
                 () = disk.failed() => Err(Error::Unread),
+                never = scrub(disk.clone()) => match never {},
                 never = screen(shared, &handle) => match never {},
                 () = until_stranded(shared, config, &executed) => {
                     Err(consensus::Error::Behind.into())

@@ -4,16 +4,23 @@
 //! wrong, is given to nobody, and [`Disk::failed`] tells the verifier to recover as after a restart.
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use daemon::lock;
+use daemon::{blocking, lock};
 use ledger::{Ledger, PageId};
 use protocol::SectorId;
-use rusqlite::{Connection, params};
+use rusqlite::Connection;
 use tokio::sync::watch;
+use tokio::time::sleep;
 
+use super::scan::read_page;
 use super::shelf::CHECKPOINTS_KEPT;
 use super::{Digest, Manifest, StoreError};
+
+/// At full size that is two pages a second.
+const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 
 /// A handle on a store's file. Its methods block, and fail once the store has been dropped.
 #[derive(Clone, Default)]
@@ -69,9 +76,7 @@ impl Disk {
         id: PageId,
         digest: Digest,
     ) -> Result<Vec<u8>, StoreError> {
-        let query = "SELECT bytes FROM pages WHERE kind = ? AND number = ?";
-        let key = params![id.table, id.number as i64];
-        let error = match database.query_row(query, key, |row| row.get::<_, Vec<u8>>(0)) {
+        let error = match read_page(database, id) {
             Ok(bytes) if Digest::of(&bytes) == digest => return Ok(bytes),
             Ok(_) => "it does not match its digest".into(),
             Err(error) => error.to_string(),
@@ -92,14 +97,42 @@ impl Disk {
         })
     }
 
+    /// The pages that a ledger may have dropped.
+    fn pages_to_scrub(&self) -> Vec<PageId> {
+        let manifest = self.with(|open| Ok(open.manifest.clone())).unwrap_or_default();
+        let all = (0..=u8::MAX).flat_map(|bucket| manifest.listing(bucket).keys());
+        all.copied().filter(|id| id.may_be_dropped()).collect()
+    }
+
+    /// Reads a page of the checkpoint that is now in the file.
+    fn latest(&self, id: PageId) -> Result<Vec<u8>, StoreError> {
+        self.with(|open| {
+            self.read(&open.database, id, open.manifest.page(id).ok_or(StoreError::Unread(id))?)
+        })
+    }
+
     /// A clone of the ledger that has this sector's data roots in memory, if the sector has any.
     /// `None` if they cannot be read, or the file is of a later state in which the sector has ended.
     pub fn with_roots(&self, ledger: &Ledger, sector: SectorId) -> Option<Ledger> {
         let Some(id) = ledger.page_needed_for(sector) else { return Some(ledger.clone()) };
-        let bytes = self.with(|open| {
-            self.read(&open.database, id, open.manifest.page(id).ok_or(StoreError::Unread(id))?)
-        });
-        let ledger = ledger.with_stored_page(id, &bytes.ok()?).ok()?;
+        let ledger = ledger.with_stored_page(id, &self.latest(id).ok()?).ok()?;
         ledger.page_needed_for(sector).is_none().then_some(ledger)
+    }
+}
+
+/// Reads every page that a ledger may have dropped, over and over. Most are never asked for, and
+/// damage must be found while the other verifiers' copies are still sound.
+pub async fn scrub(disk: Disk) -> Infallible {
+    loop {
+        let listing = disk.clone();
+        let pages = blocking(move || listing.pages_to_scrub()).await;
+        let pause = SCRUB_PERIOD / (pages.len() as u32 + 1);
+        sleep(pause).await;
+        for id in pages {
+            let disk = disk.clone();
+            // The disk reports its own failure, and a page may have been deleted since.
+            _ = blocking(move || disk.latest(id)).await;
+            sleep(pause).await;
+        }
     }
 }

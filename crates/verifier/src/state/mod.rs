@@ -25,7 +25,7 @@ use ledger::{Ledger, PageId};
 
 pub use ancestry::{Ancestor, AncestorOf};
 pub(crate) use ancestry::{Descent, Log, descent_by_peers};
-pub use disk::Disk;
+pub use disk::{Disk, scrub};
 pub(crate) use fingerprints::Fingerprints;
 pub use manifest::{Digest, Manifest, Summary};
 pub(crate) use previous::Stored;

@@ -6,7 +6,7 @@ use std::thread;
 
 use daemon::lock;
 use ledger::PageId;
-use rusqlite::Connection;
+use rusqlite::{Connection, params};
 
 use super::{Digest, Manifest, StoreError};
 use crate::workers::threads;
@@ -17,14 +17,21 @@ const MOST_LOADING_THREADS: usize = 8;
 
 pub(super) type Bundle = Vec<(PageId, Vec<u8>)>;
 
+pub(super) fn read_page(database: &Connection, id: PageId) -> rusqlite::Result<Vec<u8>> {
+    let mut query =
+        database.prepare_cached("SELECT bytes FROM pages WHERE kind = ? AND number = ?")?;
+    query.query_row(params![id.table, id.number as i64], |row| row.get(0))
+}
+
 pub(super) fn scan(
     database: &Connection,
     read: impl Fn(Bundle) + Sync,
 ) -> Result<Manifest, StoreError> {
-    let mut query = database.prepare("SELECT kind, number, bytes FROM pages")?;
+    // Each page is looked up as it will be later, so that damage to the index shows now as well.
+    let mut query = database.prepare("SELECT kind, number FROM pages NOT INDEXED")?;
     let mut rows = query.query_map([], |row| {
         let id = PageId { table: row.get(0)?, number: row.get::<_, i64>(1)? as u64 };
-        Ok((id, row.get::<_, Vec<u8>>(2)?))
+        Ok((id, read_page(database, id)?))
     })?;
     let (fetched, bundles) = mpsc::sync_channel::<Bundle>(BUNDLES_READ_AHEAD);
     let (bundles, manifest) = (Arc::new(Mutex::new(bundles)), Mutex::new(Manifest::default()));

@@ -3,13 +3,16 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use ledger::{Ledger, synthetic};
 use proof::DataRoot;
 use protocol::{Genesis, SectorId};
 use tempfile::{TempDir, tempdir};
-use verifier::state::{Checkpoint, Digest, FetchParts, Loaded, Part, Shelf, Store, StoreError};
+use verifier::state::{
+    Checkpoint, Digest, FetchParts, Loaded, Part, Shelf, Store, StoreError, scrub,
+};
 
 use crate::{FILE, lenders, recover};
 
@@ -129,6 +132,36 @@ async fn a_damaged_page_is_given_to_nobody_and_is_fetched_again() {
     drop(ours.store);
     let healed = recover(&genesis, ours.folder.path(), 0).await.unwrap();
     assert_eq!(healed.summary(), theirs.loaded.summary());
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_that_nobody_asks_about_is_found_within_a_day() {
+    let (genesis, _) = lenders::network().await;
+    let (saved, day) = (Saved::new(&genesis), Duration::from_secs(24 * 3600));
+    _ = tokio::time::timeout(day, scrub(saved.store.disk())).await;
+    assert!(!saved.has_failed());
+    saved.damage();
+    _ = tokio::time::timeout(day, scrub(saved.store.disk())).await;
+    assert!(saved.has_failed());
+}
+
+/// Otherwise a verifier would load the file, fail to read from it, and load it again, for ever.
+#[tokio::test]
+async fn a_file_whose_index_hides_a_page_is_not_taken_for_whole() {
+    let (genesis, _) = lenders::network().await;
+    let Saved { folder, store, .. } = Saved::new(&genesis);
+    drop(store);
+    let whole = fs::read(folder.path().join(FILE)).unwrap();
+    // The keys in the root of the index, which is the file's third page.
+    for place in 3 * 8192 - 24..3 * 8192 {
+        let (folder, mut damaged) = (tempdir().unwrap(), whole.clone());
+        damaged[place] = 0x7f;
+        fs::write(folder.path().join(FILE), damaged).unwrap();
+        let store = Store::open(folder.path()).unwrap();
+        if let Ok(Loaded::Whole(loaded)) = store.load(&genesis) {
+            assert!(store.disk().with_roots(&loaded.ledger, LAST).is_some(), "byte {place}");
+        }
+    }
 }
 
 #[tokio::test]
