@@ -103,15 +103,6 @@ impl Builder {
     }
 }
 
-/// Gives this list of data roots to every made-up sector whose root is that of the list.
-pub fn list_data_roots(ledger: &mut Ledger, roots: &[DataRoot]) {
-    let (tables, data_root) = (&mut ledger.tables, SectorRoot::of(roots));
-    let roots = Arc::<[_]>::from(roots);
-    for (id, _) in tables.sectors.iter().filter(|(_, sector)| sector.data_root == data_root) {
-        tables.data_roots.insert(id, roots.clone());
-    }
-}
-
 /// Gives the made-up sectors with these ids this list of data roots, and the root that goes with it.
 pub fn give_data_roots(ledger: &mut Ledger, ids: Range<u64>, roots: &[DataRoot]) {
     let (data_root, roots) = (SectorRoot::of(roots), Arc::<[_]>::from(roots));
