@@ -79,7 +79,7 @@ fn stored(leaf: u64, damage: &Damage) -> Option<()> {
     let Sector { layout, sealed_roots, stored, .. } = &*SECTOR;
     let segment = damage.to_bytes(&stored[0]);
     assert_eq!(layout.check(&segment, &sealed_roots[0]).is_ok(), segment == stored[0]);
-    assert_eq!(layout.sealed(&segment).is_ok(), segment.len() == layout.stored_bytes());
+    assert_eq!(layout.sealed(&segment[..]).is_ok(), segment.len() == layout.stored_bytes());
     let record = damage.to_bytes(read(leaf).or(read(0))?);
     assert_eq!(layout.open(leaf, &record, sealed_roots).is_ok(), read(leaf) == Some(&record));
     Some(())

@@ -100,7 +100,7 @@ proptest! {
         let (layout, bytes, root) = (layout(), vec![0; length], REPLICA.roots[0]);
         let wrong = |expected_bytes| (length != expected_bytes).then_some(Error::Length { expected_bytes, actual_bytes: length });
         assert_eq!(layout.store(&bytes).err(), wrong(SEGMENT_BYTES));
-        assert_eq!(layout.sealed(&bytes).err(), wrong(layout.stored_bytes()));
+        assert_eq!(layout.sealed(&bytes[..]).err(), wrong(layout.stored_bytes()));
         assert_eq!(layout.check(&bytes, &root).err(), wrong(layout.stored_bytes()).or(Some(Error::Mismatch)));
         assert_eq!(layout.open(0, &bytes, &[root]).err(), wrong(layout.locate(0).1.len()).or(Some(Error::Mismatch)));
         assert_eq!(SealedRoot::of(&bytes).err(), Layout::new(length).err());
@@ -131,7 +131,7 @@ fn segments_of_every_size_are_stored_opened_and_given_back() {
         let (replica, sealed, last) =
             (Replica::new(layout, 2), noise(1, bytes), layout.leaves(2) - 1);
         assert_eq!(SealedRoot::of(&sealed), Ok(replica.roots[1]));
-        assert!(layout.sealed(&replica.stored[1]) == Ok(sealed));
+        assert!(layout.sealed(&replica.stored[1][..]) == Ok(sealed));
         assert_eq!(layout.check(&replica.stored[1], &replica.roots[1]), Ok(()));
         assert_eq!(layout.check(&replica.stored[1], &replica.roots[0]), Err(Error::Mismatch));
         assert_eq!(replica.open(2, last).verify(&replica.commitment(2), &layout, 2, last), Ok(()));
