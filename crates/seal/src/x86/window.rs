@@ -16,8 +16,8 @@ const FAR_PARENTS: usize = 8;
 
 const CACHE_LINE_BYTES: usize = 64;
 
-/// The parents that unsealing asks for ahead of time: the three farthest.
-const FARTHEST_PARENTS: Range<usize> = 1..4;
+/// The parents that unsealing asks for ahead of time: the four farthest.
+const FARTHEST_PARENTS: Range<usize> = 1..5;
 
 /// For each distance in a window's rows, how far its step is into the window.
 const STEP_IN_WINDOW: [u32; STEPS * PARENTS] = {
