@@ -9,7 +9,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use proof::PAGE_BYTES;
 use protocol::{Action, PadState, Stage};
-use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -261,15 +260,19 @@ impl TailKeeper {
 
     /// Challenges never read a free pad, so nothing else would find its damage before it is needed.
     pub(super) async fn scrub_pads(self: Arc<Self>) {
-        // These are needed now, and a random scrub may not come to them for minutes.
+        // These are needed now, and the scrub may not come to them for minutes.
         let masked = self.masked.clone();
         let in_use = masked.batches.pads_in_use();
         blocking(move || in_use.into_iter().for_each(|it| masked.pads.scrub_spare(it))).await;
+        let mut lap = Vec::new();
         loop {
-            let (masked, store) = (self.masked.clone(), self.store.clone());
+            if lap.is_empty() {
+                lap = self.masked.pads.keys();
+            }
+            let (masked, store, next) = (self.masked.clone(), self.store.clone(), lap.pop());
             blocking(move || {
                 masked.pads.check_presence();
-                if let Some(&key) = masked.pads.keys().choose(&mut rand::rng()) {
+                if let Some(key) = next.filter(|it| masked.pads.keys().contains(it)) {
                     _ = masked.pads.read_whole(key).inspect_err(|_| store.suspect_first_disk());
                     masked.pads.scrub_spare(key);
                 }
