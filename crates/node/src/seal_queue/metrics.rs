@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     queue: Gauge,
     waits: Histograms,
     seals: Histograms,
+    lanes: Histogram,
 }
 
 impl Metrics {
@@ -27,11 +28,21 @@ impl Metrics {
             queue: registered(to, "seal_queue", "Segments waiting to be sealed", Gauge::default()),
             waits: registered(to, "seal_wait_seconds", "A segment's wait for a thread", seconds()),
             seals: registered(to, "seal_seconds", "A segment's time on its thread", seconds()),
+            lanes: registered(
+                to,
+                "seal_lanes",
+                "Segments in a batch",
+                Histogram::new(exponential_buckets(1.0, 2.0, 5)),
+            ),
         }
     }
 
     pub(super) fn waiting(&self, segments: usize) {
         self.queue.set(segments as i64);
+    }
+
+    pub(super) fn began(&self, segments: usize) {
+        self.lanes.observe(segments as f64);
     }
 
     pub(super) fn sealed(&self, lanes: usize, waited: Duration, took: Duration) {
