@@ -18,6 +18,8 @@ pub const BLOCK_BYTES: usize = 16 << 10;
 /// Batches are measured in pages of this size.
 pub const PAGE_BYTES: usize = 4 << 10;
 
+/// The widest that BLAKE3 hashes.
+const PARTS_AT_ONCE: usize = 16;
 const LEAVES_PER_BLOCK: u64 = (BLOCK_BYTES / LEAF_BYTES) as u64;
 /// A shared segment's index page has a bit for each of so many bytes' pages.
 pub(crate) const MAX_SEGMENT_BYTES: usize = 8 * PAGE_BYTES * PAGE_BYTES;
@@ -40,8 +42,20 @@ pub(crate) fn leaf_tree(block: &[u8]) -> Tree {
     Tree::new(Domain::LEAF.hash_each(block.as_chunks().0))
 }
 
+/// The root of the [`leaf_tree`] of each whole part. Many are hashed side by side, since the top of
+/// one tree would leave most SIMD lanes empty.
+pub(crate) fn leaf_roots(bytes: &[u8], part_bytes: usize) -> Vec<Hash> {
+    let whole = &bytes[..bytes.len() - bytes.len() % part_bytes];
+    let height = (part_bytes / LEAF_BYTES).ilog2();
+    let roots = |parts: &[u8]| {
+        let leaves = Domain::LEAF.hash_each(parts.as_chunks().0);
+        (0..height).fold(leaves, |level, _| tree::parents(&level))
+    };
+    whole.chunks(PARTS_AT_ONCE * part_bytes).flat_map(roots).collect()
+}
+
 fn over_blocks(sealed: &[u8]) -> Tree {
-    Tree::new(sealed.chunks(BLOCK_BYTES).map(|block| leaf_tree(block).root()).collect())
+    Tree::new(leaf_roots(sealed, BLOCK_BYTES))
 }
 
 /// The shape of sealed segments of one size, in the tree and on disk.
@@ -101,11 +115,16 @@ impl Layout {
         Ok((SealedRoot(tree.root()), stored))
     }
 
-    /// The sealed bytes within a stored segment, unchecked.
-    pub fn sealed(&self, stored: &[u8]) -> Result<Vec<u8>, Error> {
+    /// The sealed bytes within a stored segment, unchecked, in the same memory.
+    pub fn sealed(&self, stored: impl Into<Vec<u8>>) -> Result<Vec<u8>, Error> {
+        let mut stored = stored.into();
         check_length(stored.len(), self.stored_bytes())?;
-        let blocks = stored.chunks(self.record_bytes()).map(|record| split(record).0);
-        Ok(blocks.collect::<Vec<_>>().concat())
+        for block in 1..self.blocks() {
+            let start = block * self.record_bytes();
+            stored.copy_within(start..start + BLOCK_BYTES, block * BLOCK_BYTES);
+        }
+        stored.truncate(self.segment_bytes);
+        Ok(stored)
     }
 
     /// Checks every byte of a stored segment, paths included.

@@ -13,7 +13,7 @@ use aes::Aes256;
 use aes::cipher::{Array, BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 
 use crate::error::{check_length, ensure};
-use crate::layout::leaf_tree;
+use crate::layout::{leaf_roots, leaf_tree};
 use crate::sector::replica_tree;
 use crate::{
     Batch, CHUNK_BYTES, Commitment, Error, LEAF_BYTES, Layout, Opening, PAGE_BYTES, SealedRoot,
@@ -103,12 +103,7 @@ pub struct PageRoots(pub Vec<SealedRoot>);
 impl PageRoots {
     /// Hashes masked pages.
     pub fn of(masked: &[u8]) -> Self {
-        Self(
-            masked
-                .chunks_exact(PAGE_BYTES)
-                .map(|page| SealedRoot(leaf_tree(page).root()))
-                .collect(),
-        )
+        Self(leaf_roots(masked, PAGE_BYTES).into_iter().map(SealedRoot).collect())
     }
 
     /// The commitment to those pages.

@@ -10,9 +10,7 @@ impl Tree {
     /// Pads the leaves with zeros to a power of two, so that every path has the same length.
     pub(crate) fn new(mut leaves: Vec<Hash>) -> Self {
         leaves.resize(leaves.len().next_power_of_two(), [0; HASH_BYTES]);
-        let above = |level: &Vec<Hash>| {
-            (level.len() > 1).then(|| Domain::PARENT.hash_each(level.as_flattened().as_chunks().0))
-        };
+        let above = |level: &Vec<Hash>| (level.len() > 1).then(|| parents(level));
         Self(std::iter::successors(Some(leaves), above).collect())
     }
 
@@ -32,6 +30,11 @@ impl Tree {
     pub(crate) fn path(&self, leaf: usize) -> impl Iterator<Item = Hash> {
         (0..self.height()).map(move |height| self.node(height, (leaf >> height) ^ 1))
     }
+}
+
+/// The level above one that has an even number of hashes.
+pub(crate) fn parents(level: &[Hash]) -> Vec<Hash> {
+    Domain::PARENT.hash_each(level.as_flattened().as_chunks().0)
 }
 
 /// The length of a path in a tree with so many leaves.

@@ -193,6 +193,15 @@ impl MaskedStore {
     /// A batch's plaintext, checked against its hash.
     pub(crate) fn unmask(&self, key: &BatchKey) -> Result<Vec<u8>, StoreError> {
         let (replica, mut bytes) = self.batches.read(key)?;
+        // The batch's hash vouches for the pad too, which is checked only to find what is damaged.
+        let pad = PadKey { id: key.pad, seal: replica.seal };
+        let mask = key.pad.mask(&self.network, &self.node, replica.id, &key.placed);
+        if let Ok(pad) = self.pads.read_unchecked(pad, key.placed.batch.bytes())
+            && self.remove_mask(key, &mask, &pad, &mut bytes)
+        {
+            return Ok(bytes);
+        }
+        let (_, mut bytes) = self.batches.read(key)?;
         let (mask, pad) = self.mask_and_pad(&replica, key)?;
         if self.remove_mask(key, &mask, &pad, &mut bytes) {
             return Ok(bytes);
@@ -289,6 +298,11 @@ impl MaskedStore {
 
     /// The plaintext of a segment with these batches.
     pub(crate) fn compose(&self, keys: &[BatchKey]) -> Result<Vec<u8>, StoreError> {
+        if let [only] = keys
+            && only.placed.batch.pages == self.layout.pages()
+        {
+            return self.unmask(only);
+        }
         let batches: Vec<_> = keys.iter().map(|key| self.unmask(key)).collect::<Result<_, _>>()?;
         self.layout.compose(&batches).map_err(|_| StoreError::Rotten)
     }

@@ -221,6 +221,17 @@ impl PadStore {
         })
     }
 
+    /// Some bytes of a pad's first copy, for a caller that will notice if they are wrong.
+    pub(super) fn read_unchecked(
+        &self,
+        key: PadKey,
+        bytes: Range<usize>,
+    ) -> Result<Vec<u8>, StoreError> {
+        self.noting_damage(key, |pad| {
+            Ok(file::read_at(&self.path(key), pad.offset + bytes.start, bytes.len())?)
+        })
+    }
+
     /// Calls `open` with one checked page of a pad, and the tree over all of them.
     pub(super) fn with_page<T>(
         &self,

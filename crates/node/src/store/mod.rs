@@ -241,7 +241,7 @@ impl Store {
             let is_best = |bytes: &Vec<u8>| {
                 copies.len() == 1 || SealedRoot::of(bytes) == Ok(held.record.segment.sealed)
             };
-            let sealed = self.layout.sealed(&held.disk.read(held.spot.slot)?);
+            let sealed = self.layout.sealed(held.disk.read(held.spot.slot)?);
             sealed.ok().filter(is_best).ok_or(StoreError::Rotten)
         })
     }
@@ -257,7 +257,7 @@ impl Store {
     /// The sealed bytes in one of them, unchecked.
     pub(crate) fn read_quarantined(&self, spot: Spot) -> Result<Vec<u8>, StoreError> {
         let disk = self.state().disk(spot.disk).ok_or(StoreError::NotHeld)?;
-        self.layout.sealed(&disk.read(spot.slot)?).map_err(|_| StoreError::Rotten)
+        self.layout.sealed(disk.read(spot.slot)?).map_err(|_| StoreError::Rotten)
     }
 
     /// Tries each copy until one is sound, and has that one read first from then on.
