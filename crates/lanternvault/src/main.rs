@@ -6,6 +6,7 @@ mod ledger;
 mod roles;
 mod setup;
 
+use std::ffi::c_long;
 use std::iter;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -25,6 +26,12 @@ use crate::output::Output;
 /// clear fresh pages for every one. This reuses them. See journal/large-files-and-copies.md.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Seals end in batches that are seconds apart, and the kernel would clear new pages for each. Freed
+/// segments are kept for four times this long. See journal/node-cost-of-a-byte.md.
+const PURGE_DELAY_MS: c_long = 5000;
+/// More than the largest segment, which would otherwise not be kept at all.
+const PURGED_AT_ONCE_KIB: c_long = 256 << 10;
 
 /// These commands have thousands of files in flight, and each thread that reads one keeps a few
 /// megabytes of its own.
@@ -201,6 +208,13 @@ fn main() -> ExitCode {
             | Command::Rm(_)
     ) {
         runtime.max_blocking_threads(THREADS_FOR_FILES);
+    }
+    if matches!(command, Command::Node(_) | Command::Verifier(_) | Command::Decoder(_)) {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+        mimalloc::option_set(
+            mimalloc::sys::mi_option_arena_purge_immediate_size,
+            PURGED_AT_ONCE_KIB,
+        );
     }
     let outcome = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run(Output::new(json)));
