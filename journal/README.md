@@ -22,6 +22,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 **Nodes and links.** [Installing and packaging](installing.md) · [the disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md) ·
 - [What a byte costs a node](node-cost-of-a-byte.md)
+- [The stock of pads, and how long one is lent](stock-of-pads.md)
 - [Bytes on lanes](bytes-on-lanes.md)
 [pacing a verifier's replies](pacing-a-verifier.md)
 

@@ -41,3 +41,42 @@ A third of what they sealed was their 260 pads, which are made only once. The se
 We expected to need a change so that a short restart costs nothing. But verifiers already repeat a challenge eight times within its deadline, which is 5 s on `production`.
 With that slot and deadline, segments of 1 MiB and windows of 80 s, four nodes were stopped or killed 20 times for 2.8 s during uploads. No challenge was missed, and all 12 verdicts were passes.
 That was before masked copies were sampled. A node must now unmask a batch before it can first open it after a start, and we did not time that with a large tail.
+
+## A second pass
+
+We profiled `fill --seconds 20` on 8 nodes across regions, at one round, on 12 cores of a busy machine, with [the larger stock](stock-of-pads.md). Nodes took 130 CPU seconds a GB, of which the seal had 54%, and verifiers 42.
+About a sixth of that was new pads. The aims outside the seal were 25 and 15, and **we missed both.** No one cost is large.
+
+| share of the samples | nodes | verifiers |
+|---|---|---|
+| BLAKE3 | 6.8% | 9.0% |
+| clearing new pages | 5.5% | 4.0% |
+| switching and waking threads | 5.8% | 17.7% |
+| decoding | 2.4% | 9.8% |
+| copies outside the kernel | 2.3% | 5.0% |
+
+| change | its gain |
+|---|---|
+| Nodes, verifiers and decoders keep freed memory for 20 s instead of 4. | Clearing pages fell from 4.0% of verifiers' samples to 0.2%, with the same peak memory. The totals moved less than the noise, and the nodes' profile of that run was lost. |
+| The trees of 16 blocks or pages are hashed side by side. | The root of 16 MiB takes 6.6 ms instead of 10.5 when sealed, and 7.2 instead of 11.2 when masked. Each is the best of 15. |
+| Unmasking checks the pad only if the batch's hash is wrong. | It saves one of a node's 15 passes of BLAKE3, by the code. It was not timed. |
+| A full batch is sealed, and a stored segment served, in the memory that it was read into. | It saves four buffers of a segment for each replica, by the code. It was not timed. |
+
+On a disk, with no pads being made, nodes wrote 6.98 bytes for each of 0.45 GB, partly filled segments included. So a lane no longer writes a spare pad.
+
+Decoding now prefetches four parents and not three. These are the medians of seven decodes in turn, in ms, on one shared core of a busy Zen 5.
+
+| kernel, segment | three parents | four | four, with one prefetch for each label |
+|---|---|---|---|
+| `ifma`, 16 MiB | 191 | 193 | 199 |
+| `ifma`, 32 MiB | 311 | 317 | 317 |
+| `vaes`, 16 MiB | 574 | 443 | 452 |
+| `vaes`, 32 MiB | 1,199 | 929 | 886 |
+| `adx`, 16 MiB | 801 | 702 | 709 |
+| `adx`, 32 MiB | 912 | 779 | 784 |
+
+**What failed, or was left.**
+
+- Giving a verifier's main runtime one thread did not remove its wake-ups. They come from the sockets too, which TLS reads about 4 KiB at a time.
+- mimalloc reads a size in its environment as bytes, and in its interface as KiB. So our first two runs gave back all memory at once, and cost nodes 165 CPU seconds a GB.
+- We kept the hash of a batch after it is masked, the check of a segment before it goes to a verifier, and the decode before masked pages are deleted. Each notices damage that nothing else would at that moment.
