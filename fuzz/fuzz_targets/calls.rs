@@ -97,6 +97,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<FreePadsBySeal>,
     call::<ExpectLane>,
     commit,
+    call::<CommitAndList>,
     call::<Open>,
     call::<OpenAndCertify>,
     call::<AwaitEvidence>,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
+use protocol::calls::lanes::Evidence;
 use protocol::calls::report::{NodeStatus, Standing};
 use protocol::{
     Action, Certified, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer,
@@ -28,6 +29,10 @@ pub enum Conduct {
     Evasive,
     /// A node that answers a first challenge, and cannot keep the certificate.
     Forgetful,
+    /// A node that gets no evidence from the verifiers, and keeps what the owner brings.
+    Unconfirming,
+    /// A node that answers the relay with the openings of the other such node in its lane.
+    Impostor,
     /// A node that takes appends, and serves no reads.
     Hoarding,
     /// A node that answers any read with as much as a reply can hold.
@@ -63,8 +68,8 @@ pub struct World {
     pub absent: BTreeSet<PublicKey>,
     /// While it does, no node says whether it has kept a certificate that was brought to it.
     pub withholds_receipts: bool,
-    /// Whether nodes get certificates from the verifiers, and so need none brought.
-    pub nodes_certify: bool,
+    /// What nodes get from the verifiers by themselves.
+    pub own_evidence: Vec<Evidence>,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// How far the verifiers' clocks are behind this machine's.
@@ -144,7 +149,7 @@ impl World {
             evicted: BTreeSet::new(),
             absent: BTreeSet::new(),
             withholds_receipts: false,
-            nodes_certify: false,
+            own_evidence: Vec::new(),
             inquiries: 0,
             clocks_behind: Duration::ZERO,
             balance: Credits::MAX_SUPPLY,
