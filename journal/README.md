@@ -481,3 +481,4 @@ These are fixed, or went with the code that had them:
 - [`put` took 0.9 GB for 14,000 small files](bug-memory-of-put.md)
 - [Standard output, dry runs, and settings that commands ignored](commands-keep-their-word.md)
 - [Receipts that waited for BBR, and long batches](receipts-and-tcp.md)
+- [A receipt in five trips, with the evidence on the nodes](five-trips.md)
