@@ -29,6 +29,7 @@ const CALLS: &[fn(&[u8])] = &[
     pulses,
     certify,
     call::<Read>,
+    call::<LabRead>,
     call::<ListRoots>,
     call::<ListBatches>,
     call::<ListCertified>,

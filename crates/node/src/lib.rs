@@ -8,6 +8,7 @@
 mod allowance;
 mod config;
 mod decode;
+mod decode_queue;
 mod discovery;
 mod error;
 pub mod fitness;

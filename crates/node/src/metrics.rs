@@ -46,6 +46,8 @@ pub struct TailVitals {
 #[derive(Debug, Clone)]
 pub struct Metrics {
     calls: Histograms,
+    read_waits: Histograms,
+    lab_reads: Family<Labels, Counter>,
     proof_deadlines: Histogram,
     missing: Family<Labels, Counter>,
     pub(crate) seals: seal_queue::Metrics,
@@ -70,12 +72,14 @@ impl Metrics {
     /// Registers them all, under `node_`.
     pub fn new(registry: &mut Registry) -> Self {
         let to = registry.sub_registry_with_prefix("node");
-        let seconds = Histograms::new_with_constructor(|| {
-            Histogram::new(exponential_buckets(0.001, 2.0, 18))
-        });
+        let seconds = || {
+            Histograms::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 18)))
+        };
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0]);
         let metrics = Self {
-            calls: registered(to, "call_seconds", "Calls answered, by outcome", seconds),
+            calls: registered(to, "call_seconds", "Calls answered, by outcome", seconds()),
+            read_waits: registered(to, "read_wait_seconds", "Labs' waits for a turn", seconds()),
+            lab_reads: registered(to, "lab_reads", "Labs' reads, by source", Family::default()),
             proof_deadlines: registered(
                 to,
                 "proof_deadlines",
@@ -157,6 +161,14 @@ impl Metrics {
         self.calls.get_or_create(&vec![label("call", call), outcome]).observe(took.as_secs_f64());
     }
 
+    pub(crate) fn waited_to_read(&self, queue: &str, waited: Duration) {
+        self.read_waits.get_or_create(&vec![label("queue", queue)]).observe(waited.as_secs_f64());
+    }
+
+    pub(crate) fn served_lab(&self, source: &str) {
+        self.lab_reads.get_or_create(&vec![label("source", source)]).inc();
+    }
+
     pub(crate) fn proved(&self, took: Duration, deadline: Duration) {
         self.proof_deadlines.observe(took.div_duration_f64(deadline));
     }
@@ -204,5 +216,5 @@ fn label(name: &'static str, value: &str) -> (&'static str, String) {
 }
 
 fn named(name: &'static str, variant: &impl std::fmt::Debug) -> (&'static str, String) {
-    label(name, &format!("{variant:?}"))
+    label(name, format!("{variant:?}").split(' ').next().unwrap_or_default())
 }

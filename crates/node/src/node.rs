@@ -126,7 +126,7 @@ impl Node {
             tails,
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
-            reads: Reads::new(cores),
+            reads: Reads::new(cores, profile.segment_bytes()),
             wounds: Mutex::default(),
             unhealed: Mutex::default(),
             missed: Mutex::default(),

@@ -13,20 +13,24 @@ use fair::Turns;
 use net::Principal;
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, SealedRoot};
 use protocol::calls::node::{
-    Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots, Warrant,
+    Chunks, FetchOnBehalf, FetchSealed, LabRead, ListHeldRoots, ListRoots, NodeError, Read, Roots,
+    Warrant,
 };
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{BatchList, ListBatches};
-use protocol::{Grant, PublicKey, ReplicaId, SectorId, Signed, Statement};
+use protocol::{Grant, PublicKey, ReplicaId, SectorId, Signed, Stage, Statement};
 
 use crate::allowance::{Allowance, Permit};
 use crate::decode::{Flights, Reserve};
+use crate::decode_queue::{DecodeQueue, Line, Pressure};
 use crate::masked::{BatchKey, MaskedStore};
 use crate::seal_queue::cpu_time_of;
 use crate::store::{Replica, Segment, StoreError};
 use crate::{Cores, Node};
 
 const WAITING_PLACES: usize = 256;
+/// A read that needs no decode mostly waits for the disk.
+const LEAST_LAB_TURNS: usize = 4;
 /// How many unknown callers the ledger is asked about at once.
 const INQUIRIES: usize = 8;
 /// A check holds its turn only for microseconds, unless it has to give way to a seal.
@@ -34,11 +38,15 @@ const SIGNATURE_TURNS: usize = 16;
 /// A lab's reads are served from an earlier decode for up to one part in this many of a window.
 /// Verifiers and peers always get what is on the disk.
 const CACHE_PARTS: u32 = 16;
+/// Pads are short when no more than one in this many is left for new segments.
+const SHORTAGE_PARTS: usize = 4;
 const KEEPERS_REMEMBERED: usize = 4096;
 
 /// Labs, verifiers, peers and strangers each have turns of their own, so none can starve another.
 pub(crate) struct Reads {
+    /// For labs' reads that need no decode.
     labs: Turns<Party>,
+    lab_decodes: Arc<DecodeQueue<Party>>,
     peers: Allowance<Party>,
     strangers: Turns<Party>,
     inquiries: Turns<Option<PublicKey>>,
@@ -65,6 +73,10 @@ enum Party {
 }
 
 impl Party {
+    fn is_lab(self) -> bool {
+        matches!(self, Self::Owner(_) | Self::GuestsOf(_))
+    }
+
     /// Takes the reply out of this party's share of the uplink.
     fn claim_uplink(self) -> Result<(), NodeError> {
         let principal = match self {
@@ -99,13 +111,12 @@ struct Decoded {
 }
 
 impl Reads {
-    /// Labs may take half of the cores. Reads that wait for a turn come to share their decodes.
-    pub(crate) fn new(cores: Cores) -> Self {
-        let ration = |part: usize| Turns::new((cores.threads() / part).max(2), WAITING_PLACES);
+    pub(crate) fn new(cores: Cores, segment_bytes: usize) -> Self {
         Self {
-            labs: ration(2),
+            labs: Turns::new(cores.threads().max(LEAST_LAB_TURNS), WAITING_PLACES),
+            lab_decodes: DecodeQueue::new(cores, segment_bytes),
             peers: Allowance::new((cores.threads() / 8).max(2), cores),
-            strangers: ration(16),
+            strangers: Turns::new((cores.threads() / 16).max(2), WAITING_PLACES),
             inquiries: Turns::new(INQUIRIES, WAITING_PLACES),
             signatures: Allowance::new(SIGNATURE_TURNS, cores),
             decodes: Flights::new(),
@@ -122,11 +133,24 @@ impl Node {
         self: Arc<Self>,
         caller: PublicKey,
         from: IpAddr,
-        call: Read,
+        read: Read,
     ) -> Result<Chunks, NodeError> {
-        let read =
-            |replica| self.clone().read_replica(caller, from, Read { replica, ..call.clone() });
-        self.in_any_copy(call.replica, call.segment, read).await
+        let call = LabRead { read, is_patient: true };
+        self.lab_read(caller, from, call).await.map_err(overloaded_as_busy)
+    }
+
+    /// The same, on a lab's terms.
+    pub(crate) async fn lab_read(
+        self: Arc<Self>,
+        caller: PublicKey,
+        from: IpAddr,
+        call: LabRead,
+    ) -> Result<Chunks, NodeError> {
+        let read = |replica| {
+            let read = Read { replica, ..call.read.clone() };
+            self.clone().read_replica(caller, from, LabRead { read, ..call })
+        };
+        self.in_any_copy(call.read.replica, call.read.segment, read).await
     }
 
     /// The ledger lists an offer under a number of its own, and a repair may have taken the segment
@@ -148,9 +172,8 @@ impl Node {
             match answer(copy).await {
                 Ok(reply) => return Ok(reply),
                 // A caller who is told that the node is busy asks again.
-                Err(error) if error == NodeError::Busy || failure == NodeError::NotFound => {
-                    failure = error;
-                }
+                Err(error @ (NodeError::Busy | NodeError::Overloaded { .. })) => failure = error,
+                Err(error) if failure == NodeError::NotFound => failure = error,
                 Err(_) => {}
             }
         }
@@ -175,7 +198,7 @@ impl Node {
         self: Arc<Self>,
         caller: PublicKey,
         from: IpAddr,
-        call: Read,
+        LabRead { read: call, is_patient }: LabRead,
     ) -> Result<Chunks, NodeError> {
         // The masked pages go only after the sealed copy has come, so they are looked for first.
         let masked = self.masked.batches.in_segment(call.replica, call.segment);
@@ -189,6 +212,7 @@ impl Node {
         let root = call.batch.map(|batch| batch.hash).or(sealed.map(|(_, segment)| segment.data));
         let party = self.authorise(caller, from, &call, &replica, root).await?;
         party.claim_uplink()?;
+        let line = Line { party, is_patient };
 
         let copies = masked.iter().map(|it| it.key);
         let copies = Vec::from_iter(copies.filter(|key| Some(key.placed.batch) == call.batch));
@@ -197,7 +221,7 @@ impl Node {
             let sealed = Source::Sealed(call.replica, call.segment);
             let outcome = match copy {
                 Some(key) => self.clone().read_masked(party, key, call.chunks.clone()).await,
-                None => self.clone().read_from(party, sealed, &call).await,
+                None => self.clone().read_from(line, sealed, &call).await,
             };
             match outcome {
                 Err(NodeError::NotFound) => {}
@@ -209,7 +233,7 @@ impl Node {
             return Err(failure);
         }
         let batches = self.tails.saved_batches(call.replica, call.segment).await?;
-        self.read_from(party, Source::MaskedSegment(batches), &call).await
+        self.read_from(line, Source::MaskedSegment(batches), &call).await
     }
 
     /// Decodes a sealed segment, and lists its batches.
@@ -219,7 +243,7 @@ impl Node {
         call: ListBatches,
     ) -> Result<BatchList, NodeError> {
         let list = |replica| self.clone().batches_of(caller, ListBatches { replica, ..call });
-        self.in_any_copy(call.replica, call.segment, list).await
+        self.in_any_copy(call.replica, call.segment, list).await.map_err(overloaded_as_busy)
     }
 
     async fn batches_of(
@@ -231,7 +255,7 @@ impl Node {
         let party = if caller == replica.owner { Party::Owner(caller) } else { Party::Strangers };
         party.claim_uplink()?;
         let source = Source::Sealed(call.replica, call.segment);
-        let decode = self.clone().decode(party, source.clone());
+        let decode = self.clone().decode(Line { party, is_patient: true }, source.clone());
         let decoded = self.reads.decodes.join((party, source), 0.0, Instant::now(), decode).await?;
         let segment_bytes = replica.seal.segment_bytes();
         if let Some(full) = decoded.batches.get(&Batch::full(segment_bytes, segment.data)) {
@@ -245,19 +269,20 @@ impl Node {
 
     async fn read_from(
         self: Arc<Self>,
-        party: Party,
+        line: Line<Party>,
         source: Source,
         call: &Read,
     ) -> Result<Chunks, NodeError> {
-        let segment_bytes = self.profile().segment_bytes();
+        let (party, segment_bytes) = (line.party, self.profile().segment_bytes());
         let copies = (call.chunks.len() * CHUNK_BYTES) as f64 / segment_bytes as f64;
-        let decode = self.clone().decode(party, source.clone());
+        let decode = self.clone().decode(line, source.clone());
         let key = (party, source);
         let decoding = self.reads.decodes.join(key.clone(), copies, Instant::now(), decode);
         let decoded = decoding.clone().await?;
         if let (Party::Owner(_) | Party::GuestsOf(_), Source::Sealed(..)) = key {
             let life = self.profile().window() / CACHE_PARTS;
             self.reads.decodes.cache(&key, decoding, life, Instant::now());
+            self.metrics.served_lab("sealed");
         }
         let chunks = call.chunks.clone();
         if let Some(batch) = call.batch {
@@ -274,14 +299,14 @@ impl Node {
 
     async fn decode(
         self: Arc<Self>,
-        party: Party,
+        line: Line<Party>,
         source: Source,
     ) -> Result<Arc<Decoded>, NodeError> {
         let keys = match source {
-            Source::Sealed(replica, index) => return self.unseal(party, replica, index).await,
+            Source::Sealed(replica, index) => return self.unseal(line, replica, index).await,
             Source::MaskedSegment(keys) => keys,
         };
-        let segment = self.unmask(party, move |masked| masked.compose(&keys)).await?;
+        let segment = self.unmask(line.party, move |masked| masked.compose(&keys)).await?;
         Ok(Decoded::of_segment((segment.into(), Vec::new())))
     }
 
@@ -292,7 +317,12 @@ impl Node {
         key: BatchKey,
         chunks: Range<u32>,
     ) -> Result<Chunks, NodeError> {
-        self.unmask(party, move |masked| masked.unmask_chunks(&key, chunks)).await
+        let unmask = move |masked: &MaskedStore| masked.unmask_chunks(&key, chunks);
+        let chunks = self.clone().unmask(party, unmask).await?;
+        if party.is_lab() {
+            self.metrics.served_lab("masked");
+        }
+        Ok(chunks)
     }
 
     async fn unmask<T: Send + 'static>(
@@ -309,29 +339,58 @@ impl Node {
 
     async fn unseal(
         self: Arc<Self>,
-        party: Party,
+        line: Line<Party>,
         id: ReplicaId,
         index: u32,
     ) -> Result<Arc<Decoded>, NodeError> {
         let (replica, segment) = self.store.segment(id, index).ok_or(NodeError::NotFound)?;
-        let permit = self.permit(party).await?;
-        self.serve(permit, id, move |node| {
-            let sealed = node.store.read(id, index)?;
-            let key = node.key();
-            let unseal = move || {
-                let check = DataRoot::batches_with_trees;
-                segment.decode_with(&replica, &key, sealed, check).map(Decoded::of_segment)
-            };
-            node.at_priority_of(party, unseal).transpose()
-        })
-        .await?
-        .ok_or(NodeError::Busy)
+        let key = self.key();
+        let unseal = move |sealed| {
+            let check = DataRoot::batches_with_trees;
+            segment.decode_with(&replica, &key, sealed, check).map(Decoded::of_segment)
+        };
+        let decoded = if line.party.is_lab() {
+            let asked = Instant::now();
+            let ticket = self.reads.lab_decodes.admit(line).await?;
+            self.metrics.waited_to_read("decode", asked.elapsed());
+            self.serve(id, move |node| {
+                let (began, pressure) = (Instant::now(), node.pressure());
+                let sealed = node.store.read(id, index)?;
+                let timed =
+                    at_priority(pressure.priority(), move || cpu_time_of(|| unseal(sealed)));
+                let Some((decoded, cpu_time)) = timed else { return Ok(None) };
+                ticket.finish(began.elapsed(), cpu_time, pressure);
+                decoded.map(Some)
+            })
+            .await
+        } else {
+            let permit = self.permit(line.party).await?;
+            self.serve(id, move |node| {
+                permit.run(|| {
+                    let sealed = node.store.read(id, index)?;
+                    node.at_priority_of(line.party, move || unseal(sealed)).transpose()
+                })
+            })
+            .await
+        };
+        decoded?.ok_or(NodeError::Busy)
+    }
+
+    pub(crate) fn pressure(&self) -> Pressure {
+        let listing = self.tails.listing().unwrap_or_default();
+        let unused = listing.segments.iter().filter(|it| it.stage == Stage::Unused).count();
+        let left = || unused + self.tails.free_pads() as usize;
+        match listing.segments.len() - unused {
+            _ if self.seal_queue.is_short_of_time() => Pressure::ShortOfTime,
+            0 => Pressure::Idle,
+            used if left() * (SHORTAGE_PARTS - 1) <= used => Pressure::ShortOfPads,
+            _ => Pressure::Sealing,
+        }
     }
 
     /// Blocks until the work is done. `None` if no thread could be had for it.
     ///
     /// Labs' reads beyond their reserve give way to seals, so that no reader can make one overdue.
-    /// Then they take longer, so more of them share each decode, and they fit the cores that are left.
     fn at_priority_of<T: Send + 'static>(
         &self,
         party: Party,
@@ -349,7 +408,9 @@ impl Node {
                 reserve.spend(took, began);
                 Some(result)
             }
-            Party::Owner(_) | Party::GuestsOf(_) | Party::Strangers => at_lowest_priority(work),
+            Party::Owner(_) | Party::GuestsOf(_) | Party::Strangers => {
+                at_priority(Priority::Lowest, work)
+            }
         }
     }
 
@@ -362,10 +423,12 @@ impl Node {
         let (replica, segment) = self.find(call.replica, call.segment)?;
         Party::Verifier(verifier).claim_uplink()?;
         let permit = self.verifiers.of(verifier).seals.permit((), &self.seal_queue).await?;
-        self.serve(permit, replica.id, move |node| {
-            let sealed = node.store.read(replica.id, segment.index)?;
-            let sound = SealedRoot::of(&sealed) == Ok(segment.sealed);
-            sound.then(|| sealed.into()).ok_or(StoreError::Rotten)
+        self.serve(replica.id, move |node| {
+            permit.run(|| {
+                let sealed = node.store.read(replica.id, segment.index)?;
+                let sound = SealedRoot::of(&sealed) == Ok(segment.sealed);
+                sound.then(|| sealed.into()).ok_or(StoreError::Rotten)
+            })
         })
         .await
     }
@@ -474,13 +537,18 @@ impl Node {
         Ok(permit.run(|| signed.is_genuine(&self.network.genesis().key)))
     }
 
-    /// Waits for this party's turn to decode.
+    /// Waits for this party's turn. Labs' decodes have a queue of their own.
     async fn permit(&self, party: Party) -> Result<Permit, NodeError> {
         let Reads { labs, peers, strangers, .. } = &self.reads;
         match party {
             Party::Verifier(key) => self.verifiers.of(key).reads.permit((), &self.seal_queue).await,
             Party::Peer(_) => peers.permit(party, &self.seal_queue).await,
-            Party::Owner(_) | Party::GuestsOf(_) => Ok(labs.turn(party).await?.into()),
+            Party::Owner(_) | Party::GuestsOf(_) => {
+                let asked = Instant::now();
+                let turn = labs.turn(party).await?;
+                self.metrics.waited_to_read("pages", asked.elapsed());
+                Ok(turn.into())
+            }
             Party::Strangers => Ok(strangers.turn(party).await?.into()),
         }
     }
@@ -523,15 +591,14 @@ impl Node {
         Ok(())
     }
 
-    /// The turn goes with the work, or a caller could hang up and ask again to have more of them.
+    /// The work must own its turn, or a caller could hang up and ask again to have more of them.
     async fn serve<T: Send + 'static>(
         self: Arc<Self>,
-        permit: Permit,
         replica: ReplicaId,
         work: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
         blocking(move || {
-            let done = permit.run(|| work(&self));
+            let done = work(&self);
             if let Err(error @ (StoreError::Rotten | StoreError::Io(_))) = &done {
                 self.found_damage(replica, error);
             }
@@ -575,14 +642,21 @@ impl Decoded {
 }
 
 /// Blocks until the work is done. `None` if no thread could be had for it.
-fn at_lowest_priority<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+fn at_priority<T: Send + 'static>(
+    priority: Priority,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let thread = std::thread::Builder::new().name("decode".into()).spawn(move || {
-        if let Err(error) = daemon::lower_thread_priority(Priority::Lowest) {
+        if let Err(error) = daemon::lower_thread_priority(priority) {
             tracing::debug!(%error, "cannot change a thread's priority");
         }
         work()
     });
     thread.inspect_err(|error| tracing::error!(%error, "cannot start a thread")).ok()?.join().ok()
+}
+
+fn overloaded_as_busy(error: NodeError) -> NodeError {
+    if matches!(error, NodeError::Overloaded { .. }) { NodeError::Busy } else { error }
 }
 
 fn covers(Grant { batch, chunks }: &Grant, root: Option<DataRoot>, call: &Read) -> bool {

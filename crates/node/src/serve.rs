@@ -10,7 +10,7 @@ use protocol::calls::lanes::{
     AwaitEvidence, ExpectLane, KeepReceipt, MaskBatch, RecallLane, ShowLock,
 };
 use protocol::calls::node::{
-    Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
+    Challenge, FetchOnBehalf, FetchSealed, LabRead, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
     FetchPad, FetchPadOnBehalf, FreePads, FreePadsBySeal, ListBatches, ListCertified, ListHeaders,
@@ -88,6 +88,12 @@ impl Node {
                 |_, _| true,
                 |node: Arc<Self>, caller, from, call: Read| {
                     node.clone().timed("read", node.read(caller, from, call))
+                },
+            )
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, caller, from, call: LabRead| {
+                    node.clone().timed("read", node.lab_read(caller, from, call))
                 },
             )
             .route::<ListBatches>(|node: Arc<Self>, caller, call| {

@@ -159,7 +159,10 @@ impl From<SaveError> for Failure {
 
 impl From<client::ReadError> for Failure {
     fn from(error: client::ReadError) -> Self {
-        Self::Network(error.to_string())
+        match error {
+            client::ReadError::Overloaded(_) => Self::Busy,
+            _ => Self::Network(error.to_string()),
+        }
     }
 }
 

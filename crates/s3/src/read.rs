@@ -267,13 +267,15 @@ impl Api {
         Stage::Admission.end();
         self.store.accounts.check_authority(&caller.authority)?;
         let mut cipher = key.as_ref().map(|key| Cipher::new(key, &file.encryption, range.start));
-        let options = ReadOptions { read_ahead_bytes, cache };
+        let options = ReadOptions { read_ahead_bytes, cache, may_be_refused: true };
         let bytes = self.store.reads.reader().read_with(claim, range, options);
         let (reads, version) = (self.store.reads.clone(), claim.entry.label.version);
         let bytes = bytes.map_err(move |error| {
             let _held_to_the_end = &ration;
-            tracing::warn!(%error, "a read failed");
-            reads.note_failed_read(Serial(version.cast_signed()));
+            if !matches!(error, client::ReadError::Overloaded(_)) {
+                tracing::warn!(%error, "a read failed");
+                reads.note_failed_read(Serial(version.cast_signed()));
+            }
             S3Error::from(Failure::from(error))
         });
         // The cache is below this, and so holds only ciphertext.

@@ -5,7 +5,7 @@ use net::Router;
 use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::lanes::{AwaitEvidence, KeepReceipt, MaskBatch, Open, ShowLock};
-use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
+use protocol::calls::node::{Chunks, LabRead, ListRoots, NodeError, Read, Roots};
 use protocol::calls::tails::{BatchList, CertifyBatch, FreePadsBySeal, ListBatches, ListCertified};
 use protocol::{BatchHeader, ChainHash, Committed, Peer, PublicKey, Signed};
 
@@ -21,6 +21,13 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         .route::<AwaitEvidence>(await_evidence)
         .route::<KeepReceipt>(keep_receipt)
         .route::<Read>(read)
+        .route::<LabRead>(|party: Party, caller, call: LabRead| async move {
+            if party.conduct().await == Conduct::Overloaded && !call.is_patient {
+                party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
+                return Err(NodeError::Overloaded { retry_ms: 1000 });
+            }
+            read(party, caller, call.read).await
+        })
         .route::<FindReplicas>(find_replicas)
         .route::<ListNodes>(|party: Party, _, _| async move {
             Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)

@@ -35,6 +35,8 @@ pub enum Conduct {
     Impostor,
     /// A node that takes appends, and serves no reads.
     Hoarding,
+    /// A node that refuses labs' reads as overloaded, unless they are patient.
+    Overloaded,
     /// A node that answers any read with as much as a reply can hold.
     Gushing,
     /// A verifier that answers at once, and does not list any sector yet.

@@ -1,3 +1,4 @@
+use client::ReadOptions;
 use standin::{Conduct, SEGMENT_BYTES};
 
 use super::*;
@@ -90,4 +91,42 @@ async fn a_reader_follows_a_sector_that_moves_and_outlasts_the_verifiers() {
         rig.standin.kill(&verifier.peer).await;
     }
     assert_eq!(read(&reader, &receipt, 0..5).await.unwrap(), b"bytes");
+}
+
+async fn read_as_a_gateway(reader: &Reader, receipt: &Receipt) -> Result<Vec<u8>, ReadError> {
+    let options = ReadOptions { may_be_refused: true, ..<_>::default() };
+    let bytes = reader.read_with(&receipt.claim, 0..receipt.claim.entry.size_bytes(), options);
+    bytes.map_ok(Vec::from).try_concat().await
+}
+
+#[tokio::test]
+async fn overloaded_nodes_are_asked_twice_and_keep_their_uploads_and_one_read_is_demanded() {
+    let rig = Rig::ready(3).await;
+    let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.archive.reader());
+    let nodes = rig.nodes_of(&receipt);
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
+    rig.standin.change(|world| world.serves_demands = true);
+
+    let reads = (0..20).map(|_| read_as_a_gateway(reader, &receipt));
+    let mut outcomes = futures::future::join_all(reads).await;
+    outcomes.retain(|it| !matches!(it, Err(ReadError::Overloaded(_))));
+    assert_eq!(outcomes, [Ok(b"bytes".to_vec())]);
+    for node in &nodes {
+        assert!(rig.standin.world.borrow().reads[&node.key] <= 2 * 20);
+        assert!(!reader.is_refused_by(&node.key));
+    }
+}
+
+#[tokio::test]
+async fn a_download_that_has_begun_waits_for_overloaded_nodes() {
+    let (rig, bytes) = (Rig::ready(3).await, random_bytes(40 * SEGMENT_BYTES));
+    let receipt = rig.save("file", &bytes).await.unwrap();
+    let options = ReadOptions { may_be_refused: true, ..<_>::default() };
+    let download = rig.stranger().read_with(&receipt.claim, 0..bytes.len() as u64, options);
+    let mut download = Box::pin(download.map_ok(Vec::from));
+    let first = download.try_next().await.unwrap().unwrap();
+    for node in rig.nodes_of(&receipt) {
+        rig.standin.direct(&node, Conduct::Overloaded);
+    }
+    assert!([first, download.try_concat().await.unwrap()].concat() == bytes);
 }

@@ -12,7 +12,7 @@ use protocol::{
     BatchHeader, Call, Certified, ChainHash, Contents, LaneId, Peer, Saved, SectorId, SectorInfo,
 };
 
-use super::reputation::{Errand, Load};
+use super::reputation::{Errand, Load, Terms};
 use super::{ReadError, Reader};
 
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,6 +104,7 @@ impl Reader {
             size_bytes,
             received_bytes: &<_>::default(),
             prefix: None,
+            terms: Terms::default(),
         };
         let call = |_, replica| ListBatches { replica, segment: index };
         match self.race_or_search(errand, call, check).await {

@@ -13,12 +13,13 @@ use net::Progress;
 use protocol::calls::directory::{DirectoryChanges, FindReplicas};
 use protocol::calls::node::NodeError;
 use protocol::calls::report::StatusOf;
-use protocol::{Call, Peer, Profile, PublicKey, ReplicaId, SectorId};
+use protocol::{Peer, Profile, PublicKey, ReplicaId, SectorId};
 use tokio::time::timeout;
 
 use super::Reader;
 use super::heat::{Heat, Holder};
 use super::reputation::Errand;
+use super::request::Request;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 const FIND_TIMEOUT: Duration = Duration::from_secs(3);
@@ -85,7 +86,7 @@ impl Reader {
     }
 
     /// Like [`Reader::race`], among the nodes that have left.
-    pub(super) async fn race_departed<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn race_departed<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,

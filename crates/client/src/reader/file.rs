@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{Fetch, ReadCache, SliceId};
 use super::prefix::Checked;
+use super::reputation::Terms;
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader, Span};
 
 /// Enough to keep a node's decode off the path of a 300 MB/s stream.
@@ -36,6 +37,17 @@ pub struct ReadOptions {
     // With it and the other changes made then, a popular file's p99 fell from 0.37 s to 0.012 s, in
     // one run on a busy machine. See journal/reading-real-bytes.md.
     pub cache: Option<Arc<ReadCache>>,
+    /// Whether a read whose nodes are overloaded fails within seconds, unless it has begun.
+    // Off by default, since the caller must then try again. A gateway sets it, because its clients do.
+    // See journal/reads-under-overload.md.
+    pub may_be_refused: bool,
+}
+
+impl ReadOptions {
+    fn terms_for(&self, slice: &Slice) -> Terms {
+        let may_be_refused = self.may_be_refused && slice.offset_bytes == 0;
+        Terms { is_for_lab: self.may_be_refused, may_be_refused }
+    }
 }
 
 /// What is wanted of one piece.
@@ -103,13 +115,19 @@ impl Reader {
     pub async fn prefetch(&self, claim: &Claim, cache: &Arc<ReadCache>) {
         let all = slices(claim, 0..claim.entry.size_bytes(), self.segment_bytes());
         let kept = all.into_iter().flatten().take_while(|slice| slice.is_kept_by(cache));
-        join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone())).1)).await;
+        let terms = Terms { is_for_lab: true, may_be_refused: false };
+        join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone()), terms).1)).await;
     }
 
-    fn fetch(self, slice: Slice, cache: Option<Arc<ReadCache>>) -> (Arc<Checked>, Fetch) {
+    fn fetch(
+        self,
+        slice: Slice,
+        cache: Option<Arc<ReadCache>>,
+        terms: Terms,
+    ) -> (Arc<Checked>, Fetch) {
         let (cache, id) = (cache.filter(|cache| slice.is_kept_by(cache)), slice.id());
         let checked = Arc::<Checked>::default();
-        let fetch = (checked.clone(), self.fetch_from_nodes(slice, checked).boxed());
+        let fetch = (checked.clone(), self.fetch_from_nodes(slice, checked, terms).boxed());
         match cache {
             Some(cache) => cache.get_or_fetch(id, fetch),
             None => fetch,
@@ -120,8 +138,9 @@ impl Reader {
         self,
         slice: Slice,
         checked: Arc<Checked>,
+        terms: Terms,
     ) -> Result<Bytes, ReadError> {
-        let chunks = self.granted_chunks(&slice.span, Some(&slice.grant), &checked).await?;
+        let chunks = self.granted_chunks(&slice.span, Some(&slice.grant), &checked, terms).await?;
         let is_long = chunks.bytes.len() > INLINE_BYTES;
         let decrypt = move || slice.decrypt(&chunks.bytes, 0);
         Ok(if is_long { daemon::blocking(decrypt).await } else { decrypt() })
@@ -221,8 +240,9 @@ impl Download {
                 self.to_fetch.push_front(slice);
                 break;
             }
+            let terms = self.options.terms_for(&slice);
             let (checked, fetch) =
-                self.reader.clone().fetch(slice.clone(), self.options.cache.clone());
+                self.reader.clone().fetch(slice.clone(), self.options.cache.clone(), terms);
             let whole = AbortOnDropHandle::new(tokio::spawn(fetch));
             self.fetching.push_back(Fetching {
                 slice,

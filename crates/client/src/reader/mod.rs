@@ -11,6 +11,7 @@ mod link;
 mod prefix;
 mod race;
 mod reputation;
+mod request;
 mod roots;
 mod search;
 
@@ -22,11 +23,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
+use fair::Rate;
 use net::{Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeProof};
-use protocol::calls::node::{Chunks, Read};
+use protocol::calls::node::{Chunks, LabRead, Read};
 use protocol::calls::verifier::Parcel;
-use protocol::{Grant, Peer, PublicKey, SectorId, Signed};
+use protocol::{Grant, Peer, PublicKey, SectorId, SectorInfo, Signed};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 
@@ -36,7 +38,8 @@ use self::departed::Departed;
 pub use self::file::ReadOptions;
 use self::link::Link;
 use self::prefix::{Checked, Prefix};
-use self::reputation::{Errand, Load, Reputations};
+use self::reputation::{Errand, Load, Reputations, Terms};
+use self::request::{ChunksRequest, Request};
 use self::search::Search;
 use crate::{Network, NoAnswer};
 
@@ -46,6 +49,11 @@ const READ_AHEAD_BYTES: usize = 256 << 20;
 const ONE_ROUND_TRIP_BYTES: usize = 256 << 10;
 /// Demands cost fees, so however many reads fail, only a few are made at once.
 const DEMANDS_AT_ONCE: usize = 4;
+/// A demand has every verifier read from all three nodes, so it makes an overload worse. But some
+/// are still made, or a node could withhold a segment by saying that it is overloaded.
+const OVERLOAD_DEMAND_INTERVAL: Duration = Duration::from_secs(10);
+/// A read that has lasted this long has been refused, and from then on waits for its turn.
+const PATIENT_AFTER: Duration = Duration::from_millis(500);
 /// A segment that has not begun to arrive by then waits at the verifiers for the next read.
 const DEMAND_PATIENCE: Patience =
     Patience { silence: Duration::from_secs(10), least_bytes_per_s: 128 << 10 };
@@ -65,6 +73,7 @@ struct Shared {
     link: Mutex<Link>,
     read_ahead_bytes: Arc<Semaphore>,
     demands: Semaphore,
+    overload_demands: Rate,
     search: Search,
     departed: Departed,
     busy_timeout: Duration,
@@ -95,6 +104,8 @@ pub enum ReadError {
     Unlocated(#[from] NoAnswer),
     #[error("no replica of sector {sector} gave the right bytes; the last said: {last}")]
     Unavailable { sector: SectorId, last: String },
+    #[error("the nodes of sector {0} have more reads than they can decode; try again")]
+    Overloaded(SectorId),
     #[error(
         "the verifiers do not answer, and no node says that it holds sector {sector} ({answered} \
          answered): start its nodes, or name any running node, as docs/guides/emergency.md describes"
@@ -119,6 +130,11 @@ impl Reader {
             link: Mutex::default(),
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
             demands: Semaphore::new(DEMANDS_AT_ONCE),
+            overload_demands: Rate::with_burst(
+                OVERLOAD_DEMAND_INTERVAL.as_secs_f64().recip(),
+                OVERLOAD_DEMAND_INTERVAL / 2,
+                std::time::Instant::now(),
+            ),
             search: Search::default(),
             busy_timeout: busy_timeout.min(race::BUSY_PATIENCE),
         }))
@@ -157,6 +173,7 @@ impl Reader {
             size_bytes,
             received_bytes: &<_>::default(),
             prefix: None,
+            terms: Terms::default(),
         };
         let read = self.race_or_search(errand, call, |got: Chunks| exact(got.bytes));
         self.or_demand(Box::pin(read), errand, exact).await
@@ -164,7 +181,7 @@ impl Reader {
 
     /// Part of a batch with its proof, for the sector's owner or one of its nodes.
     pub async fn chunks(&self, span: &Span) -> Result<Chunks, ReadError> {
-        self.granted_chunks(span, None, &Checked::default()).await
+        self.granted_chunks(span, None, &Checked::default(), Terms::default()).await
     }
 
     async fn granted_chunks(
@@ -172,6 +189,7 @@ impl Reader {
         span: &Span,
         grant: Option<&(Grant, protocol::Signature)>,
         checked: &Checked,
+        terms: Terms,
     ) -> Result<Chunks, ReadError> {
         let &Span { sector, index, batch, ref chunks } = span;
         if chunks.is_empty() || chunks.end as usize > batch.size_bytes() / CHUNK_BYTES {
@@ -189,11 +207,20 @@ impl Reader {
                 signature,
             }),
         };
+        let began = Instant::now();
+        let request = |author, replica, chunks| {
+            let read = read_of(author, replica, chunks);
+            let is_patient = !terms.may_be_refused && began.elapsed() >= PATIENT_AFTER;
+            match terms.is_for_lab {
+                true => ChunksRequest::LabRead(LabRead { read, is_patient }),
+                false => ChunksRequest::Read(read),
+            }
+        };
         let (prefix, owner) = (Prefix::new(span, checked), OnceLock::new());
-        let call = |author, replica| read_of(*owner.get_or_init(|| author), replica, prefix.rest());
+        let call = |author, replica| request(*owner.get_or_init(|| author), replica, prefix.rest());
         let check = |got| prefix.complete(got);
         let prove = |(node, replica), chunk| {
-            let call = owner.get().map(|owner| read_of(*owner, replica, chunk..chunk + 1));
+            let call = owner.get().map(|owner| request(*owner, replica, chunk..chunk + 1));
             async move { self.proof_from(&node, &call?).await }
         };
         let size_bytes = chunks.len() * CHUNK_BYTES;
@@ -206,6 +233,7 @@ impl Reader {
             size_bytes,
             received_bytes: &<_>::default(),
             prefix: Some(&prefix),
+            terms,
         };
         let read = prefix.grow(|| self.race_or_search(errand, call, check), prove);
         let from_segment = |segment: Bytes| {
@@ -217,9 +245,9 @@ impl Reader {
         self.or_demand(Box::pin(read), errand, from_segment).await
     }
 
-    async fn proof_from(&self, node: &Peer, read: &Read) -> Option<RangeProof> {
+    async fn proof_from(&self, node: &Peer, read: &ChunksRequest) -> Option<RangeProof> {
         let client = self.0.network.client().reading_at_most(race::SPARE_REPLY_BYTES);
-        let reply = client.call_until_silent(node, read, race::SILENCE, &Progress::default()).await;
+        let reply = read.send(&client, node, &Progress::default()).await;
         Some(reply.ok()?.ok()?.proof)
     }
 
@@ -241,7 +269,10 @@ impl Reader {
         tokio::select! {
             biased;
             read = &mut read => {
-                let Err(error @ ReadError::Unavailable { .. }) = read else { return read };
+                let Err(error @ (ReadError::Unavailable { .. } | ReadError::Overloaded(_))) = read
+                else {
+                    return read;
+                };
                 has_failed.notify_one();
                 demand.await.ok_or(error)
             }
@@ -261,7 +292,8 @@ impl Reader {
         let network = &self.0.network;
         let progress = Progress::default();
         let demand = async {
-            self.last_seen(sector).filter(|info| info.owner == network.key().public())?;
+            let info = self.last_seen(sector).filter(|it| it.owner == network.key().public())?;
+            self.may_demand_of(&info).then_some(())?;
             let _turn = self.0.demands.acquire().await;
             (!self.is_link_crowded()).then_some(())?;
             tracing::warn!(%sector, "no node serves us, so verifiers are to fetch");
@@ -273,6 +305,12 @@ impl Reader {
             extracted = Box::pin(demand) => extracted,
             () = DEMAND_PATIENCE.run_out(|| network.parcel_bytes(&progress)) => None,
         }
+    }
+
+    fn may_demand_of(&self, sector: &SectorInfo) -> bool {
+        let (reputations, now) = (lock(&self.0.reputations), Instant::now());
+        !sector.holders().any(|it| reputations.is_overloaded(&it.node.key, now))
+            || self.0.overload_demands.allows(now.into_std())
     }
 
     /// Whether many replies are arriving, and each gets little of the link. Then a read that failed is

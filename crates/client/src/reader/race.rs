@@ -1,6 +1,5 @@
 //! Asking a sector's replicas in turn, without waiting long for any of them.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,11 +8,12 @@ use daemon::lock;
 use futures::stream;
 use net::Progress;
 use protocol::calls::node::NodeError;
-use protocol::{Call, Peer, PublicKey, ReplicaId, SectorInfo};
+use protocol::{Peer, PublicKey, ReplicaId, SectorInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::heat::{Heat, Holder};
 use super::reputation::{Conduct, Errand};
+use super::request::Request;
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
 
 /// A call fails after this much silence, and never for being slow.
@@ -24,6 +24,10 @@ const RATE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
 pub(super) const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
+/// A read that may be refused comes back to overloaded nodes only within this time.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(1500);
+/// The bounds on the time that an overloaded node may name.
+const RETRY_TIMES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
 /// How long a read that has failed everywhere waits to hear whether the sector has moved.
 const RELOCATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Room for roots, a proof and framing. A node is not let fill our memory with more.
@@ -32,19 +36,23 @@ pub(super) const SPARE_REPLY_BYTES: usize = 64 << 10;
 /// Why a node, or all of them, gave nothing.
 pub(super) struct Miss {
     pub(super) busy: bool,
+    /// When to ask again, if a node is believed to be overloaded.
+    pub(super) retry_after: Option<Duration>,
     pub(super) reason: String,
 }
 
 impl Miss {
     /// This one and an earlier one together.
     pub(super) fn after(self, earlier: Option<Self>) -> Self {
-        Self { busy: self.busy || earlier.is_some_and(|it| it.busy), ..self }
+        let Some(earlier) = earlier else { return self };
+        let retry_after = self.retry_after.into_iter().chain(earlier.retry_after).min();
+        Self { busy: self.busy || earlier.busy, retry_after, ..self }
     }
 }
 
 impl Reader {
     /// The first reply that passes `check`. `call` is given the sector's owner and a replica.
-    pub(super) async fn race<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn race<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
@@ -61,7 +69,8 @@ impl Reader {
                 Ok(won) => return Ok(won),
                 Err(miss) => miss,
             };
-            if !std::mem::replace(&mut fresh, true) {
+            // An overloaded node has the segment, so the ledger need not be asked where it went.
+            if miss.retry_after.is_none() && !std::mem::replace(&mut fresh, true) {
                 match timeout(RELOCATE_TIMEOUT, self.locate(sector)).await {
                     Ok(Ok(now)) if !now.holders().eq(info.holders()) => {
                         info = now;
@@ -71,16 +80,21 @@ impl Reader {
                     _ => {}
                 }
             }
+            if errand.terms.may_be_refused
+                && miss.retry_after.is_some_and(|it| began.elapsed() + it > REFUSAL_PATIENCE)
+            {
+                return Err(ReadError::Overloaded(sector));
+            }
             if !miss.busy || began.elapsed() > self.0.busy_timeout {
                 return Err(ReadError::Unavailable { sector, last: miss.reason });
             }
-            sleep(pause).await;
+            sleep(miss.retry_after.unwrap_or(pause)).await;
             pause = (pause * 2).min(LONGEST_BUSY_PAUSE);
         }
     }
 
     /// Asks the replicas, the most promising first, until each has failed.
-    async fn heat<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    async fn heat<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         info: &SectorInfo,
         errand: Errand<'_>,
@@ -103,7 +117,7 @@ impl Reader {
         let allows_hedge = |waited| lock(&self.0.reputations).allows_hedge(waited);
         let mut heat = Heat::new(&self.0.link, errand, hedge_after);
         let outcome = heat.run(stream::iter(holders), attempt, allows_hedge).await;
-        let nobody = || Miss { busy: false, reason: String::new() };
+        let nobody = || Miss { busy: false, retry_after: None, reason: String::new() };
         let (winner, won) = outcome.map_err(|miss| miss.unwrap_or_else(nobody))?;
         for (node, _) in heat.asked.iter().take_while(|holder| **holder != winner) {
             self.judge(node, Conduct::Overtaken);
@@ -111,7 +125,7 @@ impl Reader {
         Ok(won)
     }
 
-    pub(super) async fn try_node<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn try_node<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         node: &Peer,
         errand: Errand<'_>,
@@ -125,7 +139,7 @@ impl Reader {
         if errand.size_bytes > ONE_ROUND_TRIP_BYTES {
             lock(&self.0.link).await_reply(&awaited, errand.left_bytes());
         }
-        let mut reply = pin!(client.call_until_silent(node, &call, SILENCE, progress));
+        let mut reply = call.send(&client, node, progress);
         let mut counted_bytes = progress.received_bytes();
         let reply = loop {
             let reply = timeout(RATE_INTERVAL, &mut reply).await;
@@ -147,6 +161,16 @@ impl Reader {
                     (Conduct::Wrong, "bytes that do not match the root".into())
                 }
             },
+            Ok(Err(error @ NodeError::Overloaded { retry_ms })) => {
+                if lock(&self.0.reputations).believes_overload(node.key, Instant::now()) {
+                    let [soonest, latest] = RETRY_TIMES;
+                    let named = Duration::from_millis(retry_ms.into()).clamp(soonest, latest);
+                    // Uneven, so that reads which were refused together do not return together.
+                    let retry_after = Some(named.mul_f64(rand::random_range(0.75..1.0)));
+                    return Err(Miss { busy: true, retry_after, reason: error.to_string() });
+                }
+                (Conduct::Busy, error.to_string())
+            }
             Ok(Err(NodeError::Busy)) | Err(net::Error::Refused(net::Refusal::Busy)) => {
                 (Conduct::Busy, NodeError::Busy.to_string())
             }
@@ -154,7 +178,7 @@ impl Reader {
             Err(error) => (Conduct::Failed, error.to_string()),
         };
         self.judge(node, conduct);
-        Err(Miss { busy: conduct == Conduct::Busy, reason })
+        Err(Miss { busy: conduct == Conduct::Busy, retry_after: None, reason })
     }
 
     /// A short reply arrives in one burst, which says nothing of the link.

@@ -29,6 +29,12 @@ const SMOOTHING_CALLS: u32 = 16;
 const REFUSING_READS: u32 = 8;
 const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
 
+/// An overloaded node still serves each party in turn. One that serves none of our reads for this long
+/// is no longer believed.
+const OVERLOAD_BELIEVED: Duration = Duration::from_secs(15);
+/// How long a node counts as overloaded after it last said so.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(6);
+
 /// Kinds of call whose times are kept apart.
 #[derive(Clone, Copy)]
 pub(super) enum Load {
@@ -47,6 +53,15 @@ impl Load {
     }
 }
 
+/// How a read differs from a check, which waits for its turn.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Terms {
+    /// Nodes are asked with a [`protocol::calls::node::LabRead`].
+    pub(super) is_for_lab: bool,
+    /// It fails within seconds if its nodes are overloaded.
+    pub(super) may_be_refused: bool,
+}
+
 /// What a call is about. A node decodes a segment once for all the calls that it has for it.
 #[derive(Clone, Copy)]
 pub(super) struct Errand<'a> {
@@ -59,6 +74,7 @@ pub(super) struct Errand<'a> {
     pub(super) received_bytes: &'a AtomicUsize,
     /// What is in hand, for a read that can go on from there.
     pub(super) prefix: Option<&'a Prefix<'a>>,
+    pub(super) terms: Terms,
 }
 
 impl Errand<'_> {
@@ -114,6 +130,10 @@ struct Reputation {
     disgraced_until: Option<Instant>,
     /// How often it has fallen short since it last served a segment.
     unserved: u32,
+    /// When it first said that it is overloaded since it last served a segment.
+    overloaded_since: Option<Instant>,
+    /// Until when it is believed to be overloaded.
+    overloaded_until: Option<Instant>,
 }
 
 impl Reputations {
@@ -179,6 +199,19 @@ impl Reputations {
         known.unserved = known.unserved.saturating_add(1);
     }
 
+    /// Notes that a node says it is overloaded, and returns whether that is believed. If so, it keeps
+    /// its rank and its uploads.
+    pub(super) fn believes_overload(&mut self, node: PublicKey, now: Instant) -> bool {
+        let known = self.nodes.entry(node).or_default();
+        let is_believed = now < *known.overloaded_since.get_or_insert(now) + OVERLOAD_BELIEVED;
+        known.overloaded_until = is_believed.then_some(now + OVERLOAD_MEMORY);
+        is_believed
+    }
+
+    pub(super) fn is_overloaded(&self, node: &PublicKey, now: Instant) -> bool {
+        self.nodes.get(node).is_some_and(|known| known.overloaded_until > Some(now))
+    }
+
     pub(super) fn refuses(&self, node: &PublicKey, now: Instant) -> bool {
         self.nodes.get(node).is_some_and(|known| {
             known.unserved >= REFUSING_READS
@@ -190,6 +223,7 @@ impl Reputations {
         if errand.segment.is_some() {
             let known = self.nodes.entry(node).or_default();
             known.unserved = 0;
+            known.overloaded_since = None;
             known.lately_served.retain(|subject| *subject != errand.subject());
             known.lately_served.truncate(SEGMENTS_KEPT - 1);
             known.lately_served.push_front(errand.subject());
@@ -217,9 +251,33 @@ mod tests {
             size_bytes: 0,
             received_bytes: &<_>::default(),
             prefix: None,
+            terms: Terms::default(),
         };
         (0..ANSWERS_PER_HEDGE).for_each(|_| reputations.served(PublicKey([0; 32]), errand, late));
         assert!(reputations.allows_hedge(late) && !reputations.allows_hedge(late));
+    }
+
+    #[test]
+    fn a_node_is_believed_to_be_overloaded_only_while_it_serves_some_reads() {
+        let (mut reputations, began) = (Reputations::new(1 << 20), Instant::now());
+        let [honest, withholder] = [0, 1].map(|number| PublicKey([number; 32]));
+        let errand = Errand {
+            sector: SectorId(0),
+            segment: Some(0),
+            load: Load::Small,
+            size_bytes: 0,
+            received_bytes: &<_>::default(),
+            prefix: None,
+            terms: Terms::default(),
+        };
+        for now in (0..60).map(|second| began + Duration::from_secs(second)) {
+            let is_early = now < began + OVERLOAD_BELIEVED;
+            assert!(reputations.believes_overload(honest, now));
+            assert_eq!(reputations.believes_overload(withholder, now), is_early);
+            reputations.served(honest, errand, MIN_HEDGE);
+            assert!(reputations.is_overloaded(&honest, now));
+            assert_eq!(reputations.is_overloaded(&withholder, now), is_early);
+        }
     }
 
     #[test]
@@ -234,6 +292,7 @@ mod tests {
                 size_bytes,
                 received_bytes: &<_>::default(),
                 prefix: None,
+                terms: Terms::default(),
             })
         };
         assert!(wait(1 << 20) < MAX_HEDGE / 2 && wait(16 << 20) > MAX_HEDGE * 9 / 10);
@@ -259,6 +318,7 @@ mod tests {
             size_bytes: 0,
             received_bytes,
             prefix: None,
+            terms: Terms::default(),
         };
         let first = |reputations: &Reputations, index| {
             let mut ranked = seats.each_ref();

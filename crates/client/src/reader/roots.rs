@@ -10,7 +10,7 @@ use protocol::calls::node::{ListHeldRoots, ListRoots, Roots};
 use protocol::calls::tails::DataRootsOf;
 use protocol::{SeatInfo, SectorId};
 
-use super::reputation::{Errand, Load};
+use super::reputation::{Errand, Load, Terms};
 use super::{ReadError, Reader};
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -33,6 +33,7 @@ impl Reader {
             size_bytes: 0,
             received_bytes: &<_>::default(),
             prefix: None,
+            terms: Terms::default(),
         };
         match self.race(errand, |_, replica| ListRoots { replica, segments }, check).await {
             Err(error @ ReadError::Unavailable { .. }) => {

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use net::Progress;
 use protocol::calls::directory::MAX_LISTED_NODES;
 use protocol::calls::node::NodeError;
-use protocol::{Call, Peer, PublicKey, Receipt, ReplicaId, SectorId};
+use protocol::{Peer, PublicKey, Receipt, ReplicaId, SectorId};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +22,7 @@ use super::crawl::{Crawl, Directories};
 use super::heat::{Heat, Holder};
 use super::race::{FIRST_BUSY_PAUSE, LONGEST_BUSY_PAUSE, Miss};
 use super::reputation::Errand;
+use super::request::Request;
 use super::{ReadError, Reader};
 
 /// How long the ledger may take to locate a sector before the nodes are asked instead.
@@ -141,7 +142,7 @@ impl Reader {
 
     /// Like [`Reader::race`], but falls back on a search where one is allowed, and last on the nodes
     /// that have left.
-    pub(super) async fn race_or_search<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn race_or_search<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
@@ -154,7 +155,7 @@ impl Reader {
         Box::pin(self.race_departed(errand, call, check)).await.ok_or(error)
     }
 
-    async fn race_or_crawl<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    async fn race_or_crawl<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         errand: Errand<'_>,
         call: impl Fn(PublicKey, ReplicaId) -> C,
@@ -170,8 +171,8 @@ impl Reader {
             Some(Err(error)) => Some(Err(error)),
             None => None,
         };
-        if let Some(Ok(read)) = by_ledger {
-            return Ok(read);
+        if let Some(outcome @ (Ok(_) | Err(ReadError::Overloaded(_)))) = by_ledger {
+            return outcome;
         }
         let attempt = |holder: Holder, progress: Progress| {
             self.try_until_not_busy(holder, sector.owner, errand, &call, &check, progress)
@@ -241,7 +242,7 @@ impl Reader {
         Err(ReadError::Unavailable { sector: id, last })
     }
 
-    pub(super) async fn try_until_not_busy<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn try_until_not_busy<C: Request<Reply = Result<R, NodeError>>, R, T>(
         &self,
         (node, replica): Holder,
         owner: PublicKey,
@@ -254,7 +255,9 @@ impl Reader {
         let mut pause = FIRST_BUSY_PAUSE;
         loop {
             match self.try_node(&node, errand, call(owner, replica), check, &progress).await {
-                Err(miss) if miss.busy && Instant::now() < deadline => sleep(pause).await,
+                Err(miss) if miss.busy && Instant::now() < deadline => {
+                    sleep(miss.retry_after.unwrap_or(pause)).await
+                }
                 outcome => return outcome,
             }
             pause = (pause * 2).min(LONGEST_BUSY_PAUSE);

@@ -115,6 +115,19 @@ call!(Read, "node/read/1" => Result<Chunks, NodeError>,
     CLASS: TrafficClass = TrafficClass::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
+/// A [`Read`] for a lab that wants its file, and may be told [`NodeError::Overloaded`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LabRead {
+    /// What is wanted.
+    pub read: Read,
+    /// Whether to wait as long for a decode as a [`Read`] does, and not be refused quickly.
+    pub is_patient: bool,
+}
+
+call!(LabRead, "node/read/2" => Result<Chunks, NodeError>,
+    CLASS: TrafficClass = TrafficClass::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
+
 /// Asks for the roots of a copy's first `segments` segments. The ledger has only the roots over
 /// them, which is what to check these against.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -198,4 +211,7 @@ pub enum NodeError {
     Disk,
     #[error("the node has no free pad")]
     NoPad,
+    /// Only for a [`LabRead`]. Other callers are told [`Self::Busy`].
+    #[error("the node has more reads than it can decode")]
+    Overloaded { retry_ms: u32 },
 }
