@@ -59,6 +59,9 @@ async fn a_cold_read_is_an_error_with_three_nodes_corrupted() {
     // Paused, so that none heals from one whose turn has yet to come.
     rig.nodes().iter().for_each(Process::pause);
     rig.nodes().iter().for_each(|node| node.corrupt("shelf"));
+    rig.nodes()
+        .iter()
+        .for_each(|node| _ = std::fs::remove_dir_all(node.data_dir.join("unsealed-1")));
     rig.nodes().iter().for_each(Process::resume);
 
     assert!(rig.read("file").await.is_err());

@@ -25,7 +25,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(15 * 60);
 
 /// A running network. See the crate's documentation.
 pub struct Rig {
-    setup: Setup,
+    pub(crate) setup: Setup,
     home: TempDir,
     postgres: Option<Postgres>,
     devnet: Mutex<Option<Child>>,

@@ -40,8 +40,15 @@ impl Rig {
         self.s3_at(0)
     }
 
-    /// A new client of any gateway.
+    /// A new client of any gateway. Unless the network was given a read cache, its reads bypass the
+    /// nodes' unsealed copies too, so that one which succeeds shows that a replica is sound.
     pub fn s3_at(&self, gateway: usize) -> S3 {
+        let s3 = self.s3_with_caches(gateway);
+        if self.setup.read_cache_mib == 0 { s3.bypassing_cache() } else { s3 }
+    }
+
+    /// A new client whose reads are a lab's ordinary ones.
+    pub fn s3_with_caches(&self, gateway: usize) -> S3 {
         S3::new(&self.s3_endpoint(gateway), self.credentials()).expect("an endpoint")
     }
 

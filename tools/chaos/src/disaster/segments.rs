@@ -15,6 +15,7 @@ use crate::harm::Files;
 
 /// A small network's nodes have one data file each.
 const DATA_FILE: &str = "shelf-0";
+const UNSEALED_FOLDER: &str = "unsealed-1";
 const TABLE_FILE: &str = "table-1";
 /// A masked batch's file starts with the length of its header, and that with its replica and place.
 const HEADER_LENGTH_BYTES: usize = 4;
@@ -67,6 +68,7 @@ fn flip_a_bit_at(file: &File, offset: u64) -> Result<()> {
 /// One node's sealed segments.
 pub(super) struct Disk {
     data: File,
+    unsealed: PathBuf,
     /// Each segment that has an entry and some bytes, with its offset in the data file.
     segments: Vec<(u64, Record)>,
 }
@@ -86,7 +88,11 @@ impl Disk {
         let entries = entries.filter(|(offset, _)| has_bytes(*offset));
         let segments =
             entries.filter_map(|(offset, entry)| Some((offset, codec::decode_prefix(entry).ok()?)));
-        Some(Self { segments: segments.collect(), data })
+        Some(Self {
+            segments: segments.collect(),
+            data,
+            unsealed: node.data_dir.join(UNSEALED_FOLDER),
+        })
     }
 
     /// The sector and the index of each segment.
@@ -94,13 +100,20 @@ impl Disk {
         self.segments.iter().map(|(_, entry)| (entry.replica.id.sector, entry.segment.index))
     }
 
-    /// Flips one bit in the segment with this root, and returns whether the disk has it.
+    /// Flips one bit in the segment with this root, and returns whether the disk has it. It deletes
+    /// any unsealed copy, from which the segment could still be read.
     pub(super) fn flip_a_bit(&self, root: DataRoot) -> Result<bool> {
         let mut copies =
             self.segments.iter().filter(|(_, entry)| entry.segment.data == root).peekable();
         let has_it = copies.peek().is_some();
-        for (offset, _) in copies {
+        for (offset, Record { replica: Replica { id, .. }, segment, .. }) in copies {
             flip_a_bit_at(&self.data, *offset)?;
+            let name = format!("copy-{}-{}-{}-", id.sector, id.number, segment.index);
+            for file in fs::read_dir(&self.unsealed).into_iter().flatten().flatten() {
+                if file.file_name().to_string_lossy().starts_with(&name) {
+                    fs::remove_file(file.path())?;
+                }
+            }
         }
         Ok(has_it)
     }

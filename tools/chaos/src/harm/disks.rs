@@ -60,10 +60,10 @@ pub(super) fn delete(process: &Process, files: Files) -> Result<()> {
     Ok(())
 }
 
-/// Overwrites a node's sealed segments, pads and masked batches with noise.
+/// Overwrites a node's sealed segments, pads, masked batches and unsealed copies with noise.
 pub(super) fn hollow(process: &Process) {
     let names: Vec<_> = WalkDir::new(&process.data_dir).into_iter().flatten().collect();
-    for prefix in ["shelf", "pad-", "batch-"] {
+    for prefix in ["shelf", "pad-", "batch-", "copy-"] {
         if names.iter().any(|entry| entry.file_name().to_string_lossy().starts_with(prefix)) {
             process.corrupt(prefix);
         }
