@@ -79,6 +79,7 @@ mod tails;
 mod term;
 mod tls;
 mod trash;
+mod unsealed;
 mod upgrades;
 mod upkeep;
 mod verifiers;

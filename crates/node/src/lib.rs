@@ -27,6 +27,7 @@ mod serve;
 pub mod store;
 mod tail;
 mod throttle;
+mod unsealed;
 mod upkeep;
 mod vitals;
 

@@ -60,6 +60,7 @@ pub struct Metrics {
     masked_bytes: Gauge,
     trash_segments: Gauge,
     trash_in_term_segments: Gauge,
+    pub(crate) unsealed_bytes: Gauge,
     /// Disks that are configured and cannot be used.
     pub(crate) absent_disks: Gauge,
     /// Replicas that are known to need healing.
@@ -130,6 +131,12 @@ impl Metrics {
                 to,
                 "trash_in_term_segments",
                 "In the trash, though saved and still in their term",
+                Gauge::default(),
+            ),
+            unsealed_bytes: registered(
+                to,
+                "unsealed_bytes",
+                "Unsealed copies on the disks",
                 Gauge::default(),
             ),
             absent_disks: registered(

@@ -26,6 +26,7 @@ use crate::store::mount::Mounts;
 use crate::store::{Replica, Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
+use crate::unsealed::Copier;
 use crate::upkeep::{Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
@@ -45,6 +46,7 @@ pub struct Node {
     pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) prover: Prover,
     pub(crate) reads: Reads,
+    pub(crate) copier: Copier,
     pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
     /// The sectors of which the last audit found a copy on standby, by their owners.
@@ -115,6 +117,7 @@ impl Node {
             throttle: throttle.clone(),
         };
         let tails = Arc::new(TailKeeper::new(parts, config.pads));
+        let copier = Copier { network: network.clone(), store: store.clone() };
         Ok(Arc::new(Self {
             reclaimer: Reclaimer {
                 network: network.clone(),
@@ -122,7 +125,9 @@ impl Node {
                 masked: masked.clone(),
                 tails: tails.clone(),
                 retention: retention.clone(),
+                copier: copier.clone(),
             },
+            copier,
             tails,
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,

@@ -1,9 +1,11 @@
-//! Serving what is kept. Reads decode the sealed copy or unmask the tail, and no plaintext is written to disk.
+//! Serving what is kept. Reads decode the sealed copy or unmask the tail. Only a lab's read that
+//! allows it may come from an unsealed copy.
 
 use std::collections::HashMap;
 use std::hash::Hash;
 use std::net::IpAddr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
@@ -25,7 +27,7 @@ use crate::decode::{Flights, Reserve};
 use crate::decode_queue::{DecodeQueue, Line, Pressure};
 use crate::masked::{BatchKey, MaskedStore};
 use crate::seal_queue::cpu_time_of;
-use crate::store::{Replica, Segment, StoreError};
+use crate::store::{Replica, Room, Segment, StoreError};
 use crate::{Cores, Node};
 
 const WAITING_PLACES: usize = 256;
@@ -108,6 +110,8 @@ struct Decoded {
     segment: Bytes,
     /// A shared segment's tree, which is built only if it is asked for.
     whole: OnceLock<Option<Proved>>,
+    /// Whether it has been offered for an unsealed copy.
+    is_offered: AtomicBool,
 }
 
 impl Reads {
@@ -135,7 +139,7 @@ impl Node {
         from: IpAddr,
         read: Read,
     ) -> Result<Chunks, NodeError> {
-        let call = LabRead { read, is_patient: true };
+        let call = LabRead { read, is_patient: true, may_be_unsealed: false };
         self.lab_read(caller, from, call).await.map_err(overloaded_as_busy)
     }
 
@@ -198,7 +202,7 @@ impl Node {
         self: Arc<Self>,
         caller: PublicKey,
         from: IpAddr,
-        LabRead { read: call, is_patient }: LabRead,
+        LabRead { read: call, is_patient, may_be_unsealed }: LabRead,
     ) -> Result<Chunks, NodeError> {
         // The masked pages go only after the sealed copy has come, so they are looked for first.
         let masked = self.masked.batches.in_segment(call.replica, call.segment);
@@ -218,10 +222,9 @@ impl Node {
         let copies = Vec::from_iter(copies.filter(|key| Some(key.placed.batch) == call.batch));
         let mut failure = NodeError::NotFound;
         for copy in copies.into_iter().map(Some).chain([None]) {
-            let sealed = Source::Sealed(call.replica, call.segment);
             let outcome = match copy {
                 Some(key) => self.clone().read_masked(party, key, call.chunks.clone()).await,
-                None => self.clone().read_from(line, sealed, &call).await,
+                None => self.clone().read_sealed(line, &call, may_be_unsealed).await,
             };
             match outcome {
                 Err(NodeError::NotFound) => {}
@@ -233,7 +236,38 @@ impl Node {
             return Err(failure);
         }
         let batches = self.tails.saved_batches(call.replica, call.segment).await?;
-        self.read_from(line, Source::MaskedSegment(batches), &call).await
+        let decoded = self.clone().decoded(line, Source::MaskedSegment(batches), &call).await?;
+        self.cut(party, decoded, &call).await
+    }
+
+    async fn read_sealed(
+        self: Arc<Self>,
+        line: Line<Party>,
+        call: &Read,
+        may_be_unsealed: bool,
+    ) -> Result<Chunks, NodeError> {
+        let (party, place) = (line.party, (call.replica, call.segment));
+        let batch = call.batch.filter(|_| may_be_unsealed && party.is_lab());
+        if let Some(batch) = batch.filter(|_| self.store.has_unsealed(place)) {
+            let (store, chunks) = (self.store.clone(), call.chunks.clone());
+            let read = move || store.read_unsealed(place, batch, chunks);
+            if let Some(chunks) = self.clone().in_turn(party, read).await? {
+                self.metrics.served_lab("unsealed");
+                return Ok(chunks);
+            }
+        }
+        let decoded = self.clone().decoded(line, Source::Sealed(place.0, place.1), call).await?;
+        let chunks = self.clone().cut(party, decoded.clone(), call).await?;
+        if party.is_lab() {
+            self.metrics.served_lab("sealed");
+        }
+        // The segment has this batch, so its copy is missing or damaged.
+        if batch.is_some() && !decoded.is_offered.swap(true, Ordering::Relaxed) {
+            let (plaintext, batches) = (decoded.segment.clone(), decoded.batches.keys().copied());
+            let offer = self.copier.clone().offer(place, plaintext, batches.collect(), Room::Free);
+            self.runtime.spawn(offer);
+        }
+        Ok(chunks)
     }
 
     /// Decodes a sealed segment, and lists its batches.
@@ -267,12 +301,13 @@ impl Node {
         Ok(BatchList::Shared(batches))
     }
 
-    async fn read_from(
+    /// Decodes a segment, unless this party has just had that done.
+    async fn decoded(
         self: Arc<Self>,
         line: Line<Party>,
         source: Source,
         call: &Read,
-    ) -> Result<Chunks, NodeError> {
+    ) -> Result<Arc<Decoded>, NodeError> {
         let (party, segment_bytes) = (line.party, self.profile().segment_bytes());
         let copies = (call.chunks.len() * CHUNK_BYTES) as f64 / segment_bytes as f64;
         let decode = self.clone().decode(line, source.clone());
@@ -282,17 +317,23 @@ impl Node {
         if let (Party::Owner(_) | Party::GuestsOf(_), Source::Sealed(..)) = key {
             let life = self.profile().window() / CACHE_PARTS;
             self.reads.decodes.cache(&key, decoding, life, Instant::now());
-            self.metrics.served_lab("sealed");
         }
+        Ok(decoded)
+    }
+
+    async fn cut(
+        self: Arc<Self>,
+        party: Party,
+        decoded: Arc<Decoded>,
+        call: &Read,
+    ) -> Result<Chunks, NodeError> {
         let chunks = call.chunks.clone();
         if let Some(batch) = call.batch {
             return decoded.batches.get(&batch).ok_or(NodeError::NotFound)?.cut(chunks);
         }
         if decoded.proved_segment().is_none() {
-            let permit = self.permit(party).await?;
             let decoded = decoded.clone();
-            let build = move || self.at_priority_of(party, move || decoded.build_segment_tree());
-            blocking(move || permit.run(build)).await.ok_or(NodeError::Busy)?;
+            self.in_turn(party, move || decoded.build_segment_tree()).await?;
         }
         decoded.proved_segment().ok_or(NodeError::NotFound)?.cut(chunks)
     }
@@ -331,10 +372,18 @@ impl Node {
         work: impl FnOnce(&MaskedStore) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
         let masked = self.masked.clone();
-        let unmask = move || work(&masked);
+        Ok(self.in_turn(party, move || work(&masked)).await??)
+    }
+
+    /// Does work other than a decode, in this party's turn and at its priority.
+    async fn in_turn<T: Send + 'static>(
+        self: Arc<Self>,
+        party: Party,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, NodeError> {
         let permit = self.permit(party).await?;
-        let unmasked = blocking(move || permit.run(|| self.at_priority_of(party, unmask))).await;
-        Ok(unmasked.ok_or(NodeError::Busy)??)
+        let done = blocking(move || permit.run(|| self.at_priority_of(party, work))).await;
+        done.ok_or(NodeError::Busy)
     }
 
     async fn unseal(
@@ -376,7 +425,7 @@ impl Node {
         decoded?.ok_or(NodeError::Busy)
     }
 
-    pub(crate) fn pressure(&self) -> Pressure {
+    fn pressure(&self) -> Pressure {
         let listing = self.tails.listing().unwrap_or_default();
         let unused = listing.segments.iter().filter(|it| it.stage == Stage::Unused).count();
         let left = || unused + self.tails.free_pads() as usize;
@@ -626,7 +675,7 @@ impl Decoded {
             (batch, Proved { bytes: segment.slice(batch.bytes()), tree })
         };
         let batches = batches.into_iter().map(prove).collect();
-        Arc::new(Self { batches, segment, whole: OnceLock::new() })
+        Arc::new(Self { batches, segment, whole: OnceLock::new(), is_offered: false.into() })
     }
 
     /// The whole segment, if its tree is at hand.

@@ -24,8 +24,9 @@ use crate::error::Setback;
 use crate::masked::{BatchKey, HeldBatch, MaskedStore};
 use crate::node::ASK_TIMEOUT;
 use crate::retention::{Release, Retention, Whereabouts, now_s};
-use crate::store::{Segment, Store, StoreError};
+use crate::store::{Room, Segment, Store, StoreError};
 use crate::tail::{TailKeeper, may_grow};
+use crate::unsealed::Copier;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_CHECKS: usize = 16;
@@ -49,6 +50,7 @@ pub(crate) struct Reclaimer {
     pub(crate) masked: Arc<MaskedStore>,
     pub(crate) tails: Arc<TailKeeper>,
     pub(crate) retention: Arc<Retention>,
+    pub(crate) copier: Copier,
 }
 
 impl Reclaimer {
@@ -109,7 +111,10 @@ impl Reclaimer {
         replica: ReplicaId,
         index: u32,
     ) -> Result<(), StoreError> {
-        let (_, sealed) = self.tails.decode(replica, index).await?;
+        let (plaintext, sealed) = self.tails.decode(replica, index).await?;
+        // Reads of the masked pages need no decode, and the copy takes over from them.
+        let copier = self.copier.clone();
+        copier.offer((replica, index), plaintext, sealed.clone(), Room::OfLargerBatches).await;
         self.delete_batches(replica, index, |it| sealed.contains(&it.key.placed.batch)).await;
         Ok(())
     }

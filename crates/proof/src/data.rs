@@ -42,15 +42,18 @@ impl DataTree {
         Ok(Self::over(bytes, 0))
     }
 
-    /// BLAKE3 pairs the nodes of each level from the left, and carries an odd one up as it is.
     fn over(bytes: &[u8], first_chunk: u32) -> Self {
+        Self::above(hash::data_chunks(bytes.as_chunks().0, first_chunk))
+    }
+
+    /// BLAKE3 pairs the nodes of each level from the left, and carries an odd one up as it is.
+    fn above(lowest: Vec<Hash>) -> Self {
         let above = |level: &Vec<Hash>| {
             let (pairs, odd) = level.as_flattened().as_chunks();
             let odd = odd.as_chunks().0.iter().copied();
             (level.len() > 1).then(|| hash::data_parents(pairs).into_iter().chain(odd).collect())
         };
-        let chunks = hash::data_chunks(bytes.as_chunks().0, first_chunk);
-        Self(std::iter::successors(Some(chunks), above).collect())
+        Self(std::iter::successors(Some(lowest), above).collect())
     }
 
     /// The same as [`DataRoot::of`].
@@ -92,6 +95,19 @@ impl From<&DataTree> for PageTree {
 }
 
 impl PageTree {
+    /// The hashes of the pages, one after another.
+    pub fn page_hashes(&self) -> &[u8] {
+        self.0[0].as_flattened()
+    }
+
+    /// The tree with these [hashes](Self::page_hashes). Only a proof that verifies shows that they are right.
+    pub fn from_page_hashes(hashes: &[u8]) -> Result<Self, Error> {
+        let pages = hashes.as_chunks().0;
+        check_length(hashes.len(), pages.len() * HASH_BYTES)?;
+        count_chunks(pages.len() * PAGE_BYTES)?;
+        Ok(Self(DataTree::above(pages.to_vec()).0))
+    }
+
     /// The proof for one chunk, given its page. [`Error::Mismatch`] means that the page is wrong.
     pub fn prove(&self, chunk: u32, page: &[u8]) -> Result<RangeProof, Error> {
         self.prove_range(chunk..chunk.saturating_add(1), page)

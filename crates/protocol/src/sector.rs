@@ -61,6 +61,13 @@ pub struct SeatInfo {
     pub placeholders: SegmentSet,
 }
 
+impl SectorId {
+    /// The seat whose node keeps an unsealed copy of this segment, if it has room.
+    pub fn unsealed_seat(self, segment: u32) -> usize {
+        (self.0.wrapping_add(segment.into()) % REPLICAS as u64) as usize
+    }
+}
+
 impl ReplicaId {
     /// Whether a repair made it, and so it is not one of its sector's first three.
     pub fn is_repair(self) -> bool {

@@ -173,7 +173,7 @@ impl Api {
         let stage = || self.store.writes.stage(name, size_bytes, &caller.authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
         early::allow_copy(request, None);
-        let bytes = self.read(caller, source, 0..size_bytes, None).await?;
+        let bytes = self.read(caller, source, 0..size_bytes, false).await?;
         let encryptor = key.map(|key| Encryptor::new(key, name));
         let Received { body, etag, checksum, encryption, .. } =
             take_in(bytes, size_bytes, algorithm, staging, encryptor).await?;
@@ -193,7 +193,7 @@ impl Api {
     ) -> S3Result {
         early::allow_copy(request, None);
         let caller = Caller::of(&request.extensions)?;
-        let mut bytes = self.read(caller, source, 0..file.size_bytes, None).await?;
+        let mut bytes = self.read(caller, source, 0..file.size_bytes, false).await?;
         let (mut md5, mut hasher) = (Md5::new(), algorithm.hasher());
         while let Some(bytes) = bytes.try_next().await? {
             md5.update(&bytes);
@@ -226,7 +226,7 @@ impl Api {
         let stage = || self.store.writes.stage_part(&name, place, size_bytes, authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
         early::allow_copy(&request, None);
-        let bytes = self.read(Caller::of(&request.extensions)?, &source, range, None).await?;
+        let bytes = self.read(Caller::of(&request.extensions)?, &source, range, false).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let encryptor = key.as_ref().map(|key| Encryptor::new(key, &name));
         let received = take_in(bytes, size_bytes, algorithm, staging, encryptor).await?;

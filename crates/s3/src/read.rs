@@ -1,11 +1,10 @@
 //! GetObject and HeadObject.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{ReadCache, ReadOptions};
+use client::ReadOptions;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
@@ -141,9 +140,9 @@ impl Api {
         let Some(range) = range else { return Ok(response) };
         let sent = Sent::of(&request.extensions)?;
         let caller = Caller::of(&request.extensions)?;
-        let cache = self.store.reads.cache.clone().filter(|_| !forbids_cache(&sent.headers));
+        let may_be_cached = !forbids_cache(&sent.headers);
         // Anyone could otherwise have the nodes decode a data set, at the cost of a few requests.
-        let may_be_scan = cache.is_some() && range.start == 0 && !caller.is_anonymous();
+        let may_be_scan = may_be_cached && range.start == 0 && !caller.is_anonymous();
         if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
             prefetcher.note_read(caller.bucket(&request.input.bucket)?.key(&request.input.key));
         }
@@ -159,7 +158,7 @@ impl Api {
             });
             sending
         });
-        let bytes = self.read(caller, &found, range, cache).await?.inspect(move |_| {
+        let bytes = self.read(caller, &found, range, may_be_cached).await?.inspect(move |_| {
             let _held_to_the_end = &download;
         });
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
@@ -255,7 +254,7 @@ impl Api {
         caller: &Caller,
         Found { claim, key, file, .. }: &Found,
         range: Range<u64>,
-        cache: Option<Arc<ReadCache>>,
+        may_be_cached: bool,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
         self.store.reads.prepare_to_read(claim).await?;
         Stage::Lookup.end();
@@ -267,7 +266,12 @@ impl Api {
         Stage::Admission.end();
         self.store.accounts.check_authority(&caller.authority)?;
         let mut cipher = key.as_ref().map(|key| Cipher::new(key, &file.encryption, range.start));
-        let options = ReadOptions { read_ahead_bytes, cache, may_be_refused: true };
+        let options = ReadOptions {
+            read_ahead_bytes,
+            cache: self.store.reads.cache.clone().filter(|_| may_be_cached),
+            may_be_refused: true,
+            may_be_unsealed: may_be_cached,
+        };
         let bytes = self.store.reads.reader().read_with(claim, range, options);
         let (reads, version) = (self.store.reads.clone(), claim.entry.label.version);
         let bytes = bytes.map_err(move |error| {

@@ -41,12 +41,19 @@ pub struct ReadOptions {
     // Off by default, since the caller must then try again. A gateway sets it, because its clients do.
     // See journal/reads-under-overload.md.
     pub may_be_refused: bool,
+    /// Whether nodes may serve it from their unsealed copies, which spares them a decode.
+    // Off by default, so that no check can rest on a copy. Set it where only the bytes matter.
+    // See journal/unsealed-copies.md.
+    pub may_be_unsealed: bool,
 }
 
 impl ReadOptions {
     fn terms_for(&self, slice: &Slice) -> Terms {
-        let may_be_refused = self.may_be_refused && slice.offset_bytes == 0;
-        Terms { is_for_lab: self.may_be_refused, may_be_refused }
+        Terms {
+            is_for_lab: self.may_be_refused || self.may_be_unsealed,
+            may_be_refused: self.may_be_refused && slice.offset_bytes == 0,
+            may_be_unsealed: self.may_be_unsealed,
+        }
     }
 }
 
@@ -115,7 +122,7 @@ impl Reader {
     pub async fn prefetch(&self, claim: &Claim, cache: &Arc<ReadCache>) {
         let all = slices(claim, 0..claim.entry.size_bytes(), self.segment_bytes());
         let kept = all.into_iter().flatten().take_while(|slice| slice.is_kept_by(cache));
-        let terms = Terms { is_for_lab: true, may_be_refused: false };
+        let terms = Terms { is_for_lab: true, may_be_refused: false, may_be_unsealed: true };
         join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone()), terms).1)).await;
     }
 

@@ -207,12 +207,12 @@ impl Reader {
                 signature,
             }),
         };
-        let began = Instant::now();
+        let (began, may_be_unsealed) = (Instant::now(), terms.may_be_unsealed);
         let request = |author, replica, chunks| {
             let read = read_of(author, replica, chunks);
             let is_patient = !terms.may_be_refused && began.elapsed() >= PATIENT_AFTER;
             match terms.is_for_lab {
-                true => ChunksRequest::LabRead(LabRead { read, is_patient }),
+                true => ChunksRequest::LabRead(LabRead { read, is_patient, may_be_unsealed }),
                 false => ChunksRequest::Read(read),
             }
         };

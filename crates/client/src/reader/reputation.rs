@@ -60,6 +60,7 @@ pub(super) struct Terms {
     pub(super) is_for_lab: bool,
     /// It fails within seconds if its nodes are overloaded.
     pub(super) may_be_refused: bool,
+    pub(super) may_be_unsealed: bool,
 }
 
 /// What a call is about. A node decodes a segment once for all the calls that it has for it.
@@ -145,8 +146,12 @@ impl Reputations {
     }
 
     /// Puts the most promising first. No node is ever left out: it may be the only survivor.
+    /// A lab's `seats` must come in the ledger's order.
     pub(super) fn rank(&self, seats: &mut [&SeatInfo], errand: Errand, now: Instant) {
         let unknown = Reputation::default();
+        let segment = errand.segment.filter(|_| errand.terms.may_be_unsealed);
+        let keeper = segment.and_then(|it| seats.get(errand.sector.unsealed_seat(it)));
+        let keeper = keeper.map(|seat| seat.node.key);
         seats.sort_by_cached_key(|seat| {
             let known = self.nodes.get(&seat.node.key).unwrap_or(&unknown);
             let disgraced_until = known.disgraced_until.filter(|until| *until > now);
@@ -157,7 +162,8 @@ impl Reputations {
             // Every reader breaks a tie the same way, so that gateways share their decodes.
             let affinity =
                 BuildHasherDefault::<DefaultHasher>::new().hash_one((subject, seat.node.key));
-            (disgraced_until, !seat.passing, costs_a_decode, calls.len(), affinity)
+            let has_no_copy = keeper != Some(seat.node.key);
+            (disgraced_until, !seat.passing, has_no_copy, costs_a_decode, calls.len(), affinity)
         });
     }
 

@@ -83,7 +83,8 @@ mod tests {
 
         let read =
             Read { replica: ReplicaId::FIRST, segment: 0, batch: None, chunks: 0..1, grant: None };
-        let request = ChunksRequest::LabRead(LabRead { read, is_patient: false });
+        let request =
+            ChunksRequest::LabRead(LabRead { read, is_patient: false, may_be_unsealed: true });
         let reply = request.send(&Client::new(&key), &node, &Progress::default()).await;
         assert!(matches!(reply, Ok(Err(NodeError::Full))), "{reply:?}");
     }

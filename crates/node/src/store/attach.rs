@@ -144,6 +144,7 @@ impl Store {
             }
         }
         for (number, disk) in self.attached() {
+            disk.evict_unsealed(0);
             match disk.check_read_only() {
                 Some(true) => tracing::error!(disk = number, "a disk is read-only"),
                 Some(false) => tracing::info!(disk = number, "a disk can be written again"),

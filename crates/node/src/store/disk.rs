@@ -14,10 +14,15 @@ use super::gate::{Gate, Place};
 use super::precedence::Precedence;
 use super::record::{Entry, RECORD_BYTES, Record};
 use super::slots::Slots;
+use super::unsealed::Copies;
 use crate::DeletePermit;
 
 /// Left to the file system, so that the table and the deletions that free room can be written.
 const SLACK_BYTES: u64 = 16 << 20;
+/// Unsealed copies leave the file system this many segments, or one part in so many if that is more,
+/// for whatever is written before they are next evicted.
+const UNSEALED_FLOOR_SEGMENTS: u64 = 8;
+const UNSEALED_FLOOR_PARTS: u64 = 100;
 /// How long a disk takes nothing new after a write has failed.
 const REST: Duration = Duration::from_secs(30);
 /// How many records are read at once.
@@ -51,6 +56,7 @@ pub struct SetAside {
 #[derive(Debug)]
 pub(super) struct Disk {
     files: Arc<Files>,
+    pub(super) unsealed: Copies,
     layout: Layout,
     capacity_segments: u64,
     set_aside: Mutex<SetAside>,
@@ -71,11 +77,13 @@ pub(super) struct Disk {
 impl Disk {
     /// Every slot of the table counts as used until [`Self::load`] has seen it.
     pub(super) fn open(folder: DataDir, layout: Layout, capacity: u64) -> io::Result<Self> {
+        let unsealed = Copies::open(folder.path());
         let files = Arc::new(Files::open(folder, layout.stored_bytes())?);
         let end = files.table_slots(Table::Main)?.max(files.table_slots(Table::Mirror)?);
         Ok(Self {
             slots: Mutex::new(Slots::new(end)),
             files,
+            unsealed,
             layout,
             capacity_segments: capacity,
             set_aside: Mutex::default(),
@@ -225,14 +233,46 @@ impl Disk {
         Space { used_segments: lock(&self.slots).used(), free_segments }
     }
 
-    /// How many more segments fit, if this room is kept for something else.
+    /// How many more segments fit, if this room is kept for something else. Unsealed copies count as free room.
     pub(super) fn room_beside(&self, kept: SetAside) -> u64 {
-        let available_bytes = self.files.available_bytes().unwrap_or(0).saturating_sub(SLACK_BYTES);
-        let fit = available_bytes / self.layout.stored_bytes() as u64;
+        let available_bytes =
+            self.files.available_bytes().map(|it| it + self.unsealed.size_bytes());
+        let fit = available_bytes.unwrap_or(0).saturating_sub(SLACK_BYTES)
+            / self.layout.stored_bytes() as u64;
         let taken = lock(&self.slots).used() + kept.segments;
         self.capacity_segments
             .saturating_sub(taken)
             .min(fit.saturating_sub(kept.unwritten_segments))
+    }
+
+    /// The room for more unsealed copies once so many other bytes are written. It is negative if
+    /// some must go.
+    pub(super) fn spare_bytes(&self, coming_bytes: usize) -> i64 {
+        let (kept, slot_bytes) = (*lock(&self.set_aside), self.layout.stored_bytes() as u64);
+        let used = lock(&self.slots).used();
+        let unused_bytes = self.capacity_segments.saturating_sub(used + kept.segments) * slot_bytes;
+        let available_bytes = self.files.available_bytes().unwrap_or(0);
+        let floor_bytes = (UNSEALED_FLOOR_SEGMENTS * slot_bytes)
+            .max((available_bytes + used * slot_bytes) / UNSEALED_FLOOR_PARTS);
+        let wanted_bytes =
+            SLACK_BYTES + floor_bytes + kept.unwritten_segments * slot_bytes + coming_bytes as u64;
+        let less = |a: u64, b: u64| a.checked_signed_diff(b).unwrap_or(i64::MAX);
+        less(unused_bytes, self.unsealed.size_bytes()).min(less(available_bytes, wanted_bytes))
+    }
+
+    /// Whether a write that can be left out should be.
+    pub(super) fn is_busy(&self) -> bool {
+        self.is_resting() || self.precedence.has_write_backlog()
+    }
+
+    /// Runs such a write, letting proofs go first. Its failure does not rest the disk.
+    pub(super) fn write_spare(
+        &self,
+        size_bytes: usize,
+        write: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let write = |files: &Files| files.check_attached().and_then(|()| write());
+        self.precedence.store_last(size_bytes, || self.change(write))
     }
 
     pub(super) fn set_aside(&self, room: SetAside) {
@@ -250,6 +290,10 @@ impl Disk {
         size_bytes: usize,
         write: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<T> {
+        // A new pad is written before its room is set aside.
+        if size_bytes >= self.layout.segment_bytes() {
+            self.evict_unsealed(size_bytes);
+        }
         self.gate.write(|| self.precedence.write_last(size_bytes, write))
     }
 
@@ -293,6 +337,7 @@ impl Disk {
 
     fn write_in_order(&self, fillings: &[Filling]) -> io::Result<()> {
         let size_bytes = fillings.iter().map(|filling| filling.stored.len()).sum();
+        self.evict_unsealed(size_bytes);
         let data = Vec::from_iter(fillings.iter().map(|it| (it.slot, it.stored.to_vec())));
         let write =
             move |files: &Files| files.write(data.iter().map(|(slot, it)| (*slot, &it[..])));
@@ -317,7 +362,7 @@ impl Disk {
         self.change(move |files| files.write_records(table, &records))
     }
 
-    fn change(
+    pub(super) fn change(
         &self,
         change: impl FnOnce(&Files) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
@@ -374,12 +419,23 @@ impl Disk {
 
     /// Reads a whole slot, letting proofs go first.
     pub(super) fn read(self: &Arc<Self>, slot: u32) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.layout.stored_bytes()];
-        let size_bytes = bytes.len();
+        let disk = self.clone();
+        let read = move |from, bytes: &mut [u8]| disk.files.read(slot, from, bytes);
+        self.read_last(Place::Slot(slot), self.layout.stored_bytes(), read)
+    }
+
+    /// The same for so many bytes of any place. `read` fills a piece, from the offset that it is given.
+    pub(super) fn read_last(
+        &self,
+        place: Place,
+        size_bytes: usize,
+        read: impl Fn(usize, &mut [u8]) -> io::Result<()> + Clone + Send + 'static,
+    ) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; size_bytes];
         let read = |piece: Range<usize>| {
-            let (disk, mut lent) = (self.clone(), std::mem::take(&mut bytes));
-            let read = move || disk.files.read(slot, piece.start, &mut lent[piece]).map(|()| lent);
-            self.gate.read(Place::Slot(slot), read).map(|filled| bytes = filled)
+            let (read, mut lent) = (read.clone(), std::mem::take(&mut bytes));
+            let read = move || read(piece.start, &mut lent[piece]).map(|()| lent);
+            self.gate.read(place.clone(), read).map(|filled| bytes = filled)
         };
         self.precedence.go_last(size_bytes, read).map(|()| bytes)
     }

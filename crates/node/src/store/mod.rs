@@ -1,4 +1,4 @@
-//! Sealed segments on disk. There is no plaintext here, and nothing about files.
+//! Sealed segments on disk, and a cache of unsealed ones. There is nothing about files here.
 //!
 //! Each disk is a row of equal *slots*, kept in a few large *shelf* files, and a *table* with one
 //! checksummed record for each slot: whose segment it is, and its two roots. The tables are all
@@ -25,6 +25,7 @@ pub(crate) mod mount;
 mod precedence;
 mod record;
 mod slots;
+mod unsealed;
 mod write;
 
 use std::io;
@@ -39,6 +40,7 @@ pub use attach::{OpenError, Stamp};
 pub use disk::{SetAside, Space};
 pub use index::Spot;
 pub use record::{RECORD_BYTES, Record, Replica, Segment};
+pub use unsealed::Room;
 pub use write::Sealed;
 
 use attach::Bay;

@@ -74,6 +74,12 @@ impl Precedence {
         self.write_in_turn(|work| &mut work.stored_bytes, size_bytes, write)
     }
 
+    /// Whether a large write would have to wait for others.
+    pub(super) fn has_write_backlog(&self) -> bool {
+        let work = lock(&self.work);
+        work.written_bytes.max(work.stored_bytes) >= BULK_WRITE_BYTES
+    }
+
     fn write_in_turn<T>(
         &self,
         count: fn(&mut Work) -> &mut usize,

@@ -196,6 +196,7 @@ impl Store {
         let cut = |&(replica, keep)| self.state_mut().index.truncate(replica, keep);
         let spots: Vec<_> = cuts.iter().flat_map(cut).collect();
         let deleted = spots.len();
+        cuts.iter().for_each(|&(replica, keep)| self.drop_unsealed(replica, keep..u32::MAX));
         self.erase(spots, permit)?;
         Ok(deleted)
     }
@@ -209,6 +210,7 @@ impl Store {
     ) -> Result<(), StoreError> {
         let _surgery = lock(&self.surgery);
         let spots = self.state_mut().index.remove(replica, index);
+        self.drop_unsealed(replica, index..index + 1);
         Ok(self.erase(spots, permit)?)
     }
 

@@ -32,12 +32,21 @@ impl Node {
             *lock(&self.space) = space;
             self.metrics.space(space);
             self.metrics.trash(trash);
+            self.metrics.unsealed_bytes.set(self.store.unsealed_bytes() as i64);
             self.metrics.absent_disks.set(self.store.absent_disks() as i64);
             if changed {
                 self.caught_up.store(false, Ordering::Relaxed);
                 self.disks_changed.notify_one();
             }
             sleep(self.profile().slot()).await;
+        }
+    }
+
+    pub(super) async fn sweep_unsealed(self: Arc<Self>) {
+        loop {
+            let store = self.store.clone();
+            blocking(move || store.sweep_unsealed()).await;
+            sleep(self.profile().window()).await;
         }
     }
 

@@ -32,6 +32,7 @@ impl Node {
         jobs.spawn("seal", self.seal_queue.clone().run());
         jobs.spawn("disks", self.clone().watch_disks());
         jobs.spawn("old tails", self.clone().copy_in_old_tails());
+        jobs.spawn("unsealed", self.clone().sweep_unsealed());
         jobs.spawn("traffic", self.clone().meter_traffic());
         jobs.spawn("scrub", self.clone().scrub());
         jobs.spawn("repair", self.clone().take_repairs());

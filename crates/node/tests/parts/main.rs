@@ -3,6 +3,7 @@
 mod agenda;
 mod disks;
 mod store;
+mod unsealed;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;

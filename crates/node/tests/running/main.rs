@@ -10,6 +10,7 @@ mod reads;
 mod recall;
 mod rot;
 mod tails;
+mod unsealed;
 mod upkeep;
 mod uploads;
 

@@ -122,6 +122,8 @@ pub struct LabRead {
     pub read: Read,
     /// Whether to wait as long for a decode as a [`Read`] does, and not be refused quickly.
     pub is_patient: bool,
+    /// Whether the bytes may come from an unsealed copy. Then they show nothing about the replica.
+    pub may_be_unsealed: bool,
 }
 
 call!(LabRead, "node/read/2" => Result<Chunks, NodeError>,
