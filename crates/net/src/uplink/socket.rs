@@ -172,7 +172,7 @@ impl Connection {
         let now = Instant::now();
         let left_bytes = unacknowledged_bytes(self.stream.socket())?;
         let delivered_bytes = self.unacknowledged_bytes.saturating_sub(left_bytes);
-        self.window.record(delivered_bytes, now - self.counted_at);
+        self.window.record(delivered_bytes, left_bytes, now - self.counted_at);
         self.unacknowledged_bytes = left_bytes;
         self.counted_at = now;
         Ok(())
