@@ -11,11 +11,12 @@ use futures::{FutureExt, Stream, stream};
 use proof::CHUNK_BYTES;
 use protocol::{Claim, FileKey, Grant, PlacedPiece, Signature};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{Fetch, ReadCache, SliceId};
 use super::prefix::Checked;
+use super::race::FIRST_RATE_INTERVAL;
 use super::reputation::Terms;
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader, Span};
 
@@ -200,7 +201,22 @@ impl Slice {
 
 impl Download {
     async fn next(&mut self) -> Result<Option<Bytes>, ReadError> {
-        self.fetch_ahead();
+        // The first replies show how fast the link is long before they end.
+        let mut pause = FIRST_RATE_INTERVAL / 2;
+        loop {
+            self.fetch_ahead();
+            if self.to_fetch.is_empty() {
+                return self.next_of_head().await;
+            }
+            if let Ok(next) = timeout(pause, self.next_of_head()).await {
+                return next;
+            }
+            pause += pause / 4;
+        }
+    }
+
+    /// Dropping it loses nothing.
+    async fn next_of_head(&mut self) -> Result<Option<Bytes>, ReadError> {
         let Some(head) = self.fetching.front_mut() else { return Ok(None) };
         let Fetching { slice, whole, checked, passed_bytes, .. } = head;
         let seen_bytes = slice.wanted_bytes.start as usize % CHUNK_BYTES + *passed_bytes;

@@ -18,6 +18,8 @@ const MIN_SLICE_BYTES: usize = 512 << 10;
 const SLICES_ON_A_FULL_LINK: f64 = 4.0;
 /// What a download has in flight until a rate is known.
 const FIRST_AHEAD_BYTES: usize = 33 << 20;
+/// At this rate a whole segment fits in a slice, and a download has more in flight than at first.
+pub(super) const QUICK_BYTES_PER_S: f64 = 4.2e6;
 /// The link counts as full while the replies that have begun need this long to end.
 const FULL_BACKLOG: Duration = Duration::from_secs(3);
 /// With less than this arriving in all, the nodes are likelier to be at fault than the link.

@@ -12,6 +12,7 @@ use protocol::{Peer, PublicKey, ReplicaId, SectorInfo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::heat::{Heat, Holder};
+use super::link::QUICK_BYTES_PER_S;
 use super::reputation::{Conduct, Errand};
 use super::request::Request;
 use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
@@ -20,6 +21,8 @@ use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
 pub(super) const SILENCE: Duration = Duration::from_secs(15);
 /// How often the rate of a long reply is noted while it arrives.
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
+/// It is first looked at after this long, and then at doubling intervals.
+pub(super) const FIRST_RATE_INTERVAL: Duration = Duration::from_millis(125);
 /// How long to keep coming back to nodes that say they are busy.
 pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -142,8 +145,9 @@ impl Reader {
         let mut reply = call.send(&client, node, progress);
         let mut counted_bytes = progress.received_bytes();
         let reply = loop {
-            let reply = timeout(RATE_INTERVAL, &mut reply).await;
-            self.note_rate(progress);
+            let interval = began.elapsed().clamp(FIRST_RATE_INTERVAL, RATE_INTERVAL);
+            let reply = timeout(interval, &mut reply).await;
+            self.note_rate(progress, reply.is_err() && began.elapsed() < RATE_INTERVAL);
             let earlier_bytes = std::mem::replace(&mut counted_bytes, progress.received_bytes());
             errand.received_bytes.fetch_add(counted_bytes - earlier_bytes, Relaxed);
             if let Ok(reply) = reply {
@@ -181,13 +185,16 @@ impl Reader {
         Err(Miss { busy: conduct == Conduct::Busy, retry_after: None, reason })
     }
 
-    /// A short reply arrives in one burst, which says nothing of the link.
-    fn note_rate(&self, progress: &Progress) {
+    /// A short reply arrives in one burst, which says nothing of the link. An early rate is too low,
+    /// since the connection's window is still opening, so it counts only if it lets downloads ask for more.
+    fn note_rate(&self, progress: &Progress, is_early: bool) {
         let Some(began) = progress.reply_began() else { return };
         let (received_bytes, elapsed) = (progress.received_bytes(), began.elapsed());
         if received_bytes > ONE_ROUND_TRIP_BYTES || elapsed >= RATE_INTERVAL {
             let rate = received_bytes as f64 / elapsed.as_secs_f64().max(1e-3);
-            lock(&self.0.link).record(rate, Instant::now());
+            if !is_early || rate >= QUICK_BYTES_PER_S {
+                lock(&self.0.link).record(rate, Instant::now());
+            }
         }
     }
 
