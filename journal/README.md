@@ -25,6 +25,8 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 - [The stock of pads, and how long one is lent](stock-of-pads.md)
 - [Bytes on lanes](bytes-on-lanes.md)
 [pacing a verifier's replies](pacing-a-verifier.md)
+- [Reads under overload](reads-under-overload.md)
+- [Unsealed copies](unsealed-copies.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
