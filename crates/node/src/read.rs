@@ -404,11 +404,12 @@ impl Node {
             self.metrics.waited_to_read("decode", asked.elapsed());
             self.serve(id, move |node| {
                 let (began, pressure) = (Instant::now(), node.pressure());
-                let sealed = node.store.read(id, index)?;
+                let (sealed, reading) = cpu_time_of(|| node.store.read(id, index));
+                let sealed = sealed?;
                 let timed =
                     at_priority(pressure.priority(), move || cpu_time_of(|| unseal(sealed)));
                 let Some((decoded, cpu_time)) = timed else { return Ok(None) };
-                ticket.finish(began.elapsed(), cpu_time, pressure);
+                ticket.finish(began.elapsed(), reading + cpu_time, pressure);
                 decoded.map(Some)
             })
             .await
