@@ -119,3 +119,23 @@ async fn rotten_bytes_are_never_served_and_are_healed_when_a_peer_can_be_found()
     until(async || read(&rig, &rig.owner, 0..32, None).await.is_ok()).await;
     assert!(rig.proves(0).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_no_cores_to_decode_refuses_labs_and_still_serves_copies_and_verifiers() {
+    let mut rig = Rig::with_data().await;
+    // One decode then uses up its share for minutes.
+    rig.nodes[0].config.seal_cores = 1e-7.try_into().ok();
+    rig.restart(0).await;
+    let lab_read = async |segment: u32, may_be_unsealed| {
+        let batch = Some(proof::Batch::full(SEGMENT_BYTES, roots(3)[segment as usize]));
+        let read = Read { replica: replica(0), segment, batch, chunks: 0..1, grant: None };
+        rig.call(&rig.owner, 0, LabRead { read, is_patient: false, may_be_unsealed })
+            .await
+            .map(drop)
+    };
+    assert_eq!(lab_read(0, false).await, Ok(()));
+    let (refused, copied, checked) =
+        tokio::join!(lab_read(2, false), lab_read(2, true), read(&rig, &rig.verifier, 0..1, None));
+    assert!(matches!(refused, Err(NodeError::Overloaded { .. })), "{refused:?}");
+    assert_eq!([copied, checked], [Ok(()); 2]);
+}
