@@ -247,6 +247,7 @@ These are fixed, or went with the code that had them:
 - [A PUT was taken for a retry, although the file's tags had changed](bug-put-joined-past-new-tags.md)
 - [A rebuild doubted files although every tombstone had been kept](bug-needless-doubts.md)
 - [The planner held back a real day](pacing-a-real-day.md)
+- [One admission controller](admission.md)
 - [Small and medium files stay out of whole-segment batches](small-files-in-a-surge.md)
 - [What a byte costs a gateway, and why folders were slow](large-files-and-copies.md)
 - [Refusing uploads by their expected wait](overload.md)

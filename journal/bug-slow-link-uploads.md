@@ -1,5 +1,7 @@
 # Large files could not be saved over a slow link
 
+*This page describes the code at b08ee0dd. [One admission controller](admission.md) has replaced its rules for refusing uploads.*
+
 **Who found it.** An independent review of f3a18aa found it, after [our own run](a-real-day.md) had shown the resending, and an independent attempt to break the fix found the case of small files.
 
 **How it showed.** With `production`'s segments and a link of 20 Mbit/s, a gateway could not save 100 MiB. At 50 Mbit/s it sent 1,493 MB without saving 105. When the verifiers' links were full,

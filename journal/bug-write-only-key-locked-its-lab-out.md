@@ -1,5 +1,7 @@
 # A write-only key kept its lab's owner from uploading
 
+*This page describes the code at b08ee0dd. [One admission controller](admission.md) has replaced its rules for refusing uploads.*
+
 **Who found it.** An independent tester, a model.
 
 **How it showed.** The key stalled 5,200 small puts, and each of the owner's then got `SlowDown` from an idle network.

@@ -1,5 +1,7 @@
 # Refusing uploads by their expected wait
 
+*This page describes the code at b08ee0dd. [One admission controller](admission.md) has replaced its rules for refusing uploads.*
+
 The first design is described first. [The second](#the-second-design) replaced it.
 
 **The problem.** A tenant's queue of uploads was bounded in bytes, at 272 MiB or more. On a network that seals under 1 MB/s that is minutes of work, so uploads waited past their clients' 60 s, and were then saved for nobody.

@@ -101,7 +101,7 @@ async fn large_file(archive: &Archive, size_mib: usize) -> Result<()> {
 
 async fn save(archive: &Archive, tenant: &str, size_bytes: usize) -> Result<Receipt> {
     static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
-    let mut writer = archive.writer_that_waits(false, tenant, size_bytes as u64)?;
+    let mut writer = archive.writer(tenant, size_bytes as u64)?;
     for start in (0..size_bytes).step_by(BLOCK_BYTES) {
         writer.write(&ZEROS[..BLOCK_BYTES.min(size_bytes - start)]).await?;
     }

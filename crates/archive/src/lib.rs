@@ -8,8 +8,10 @@
 //! pieces      and place    certifies it
 //! ```
 //!
-//! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
+//! `admission` decides whose bytes are taken next, `sealed` turns a receipt into one for sealed
+//! replicas, and `recover` finds every entry again.
 
+pub mod admission;
 mod batch;
 mod batch_index;
 mod budget;
@@ -34,6 +36,7 @@ use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use protocol::{Credits, LeaseId, SectorId};
 
+use self::admission::Gate;
 use self::batch::Keys;
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
@@ -63,20 +66,12 @@ struct Shared {
     shared_budget: Budget,
     /// For large files and the parts of uploads, so that they cannot crowd out the small ones.
     bulk_budget: Budget,
+    gate: Arc<Gate>,
     driver: Arc<Driver>,
     seal_waits: SealWaits,
     /// Where this run has saved again the stranded batches that had no certificate.
     copies_of_stranded: Mutex<HashMap<proof::DataRoot, survey::Certification>>,
     metrics: Arc<Metrics>,
-}
-
-/// How the network is keeping up.
-#[derive(Debug, Clone, Copy)]
-pub struct Throughput {
-    /// The size of all the batches that have been saved since the start.
-    pub saved_bytes: u64,
-    /// Whether large uploads must wait for the nodes to seal what they hold.
-    pub is_short_of_pads: bool,
 }
 
 /// Why a file was not saved. Whatever the reason, it does not exist and never will.
@@ -119,6 +114,7 @@ impl Archive {
             copies_of_stranded: Mutex::default(),
             shared_budget: Budget::new(queue_bytes / 2),
             bulk_budget: Budget::new(queue_bytes / 2),
+            gate: Gate::start(queue_bytes as u64, metrics.clone(), jobs),
             network,
             reader,
             keys,
@@ -143,14 +139,9 @@ impl Archive {
         &self.0.reader
     }
 
-    /// How much must be waiting for receipts to keep the network busy. More only waits longer.
-    pub fn busy_bytes(&self) -> u64 {
-        self.0.queue_bytes as u64 * 2 / 3
-    }
-
-    /// How the network is keeping up.
-    pub fn throughput(&self) -> Throughput {
-        self.0.metrics.throughput()
+    /// Where puts and parts wait before their bytes are given to a [`Writer`].
+    pub fn gate(&self) -> &Arc<Gate> {
+        &self.0.gate
     }
 
     /// What uploads are waiting for, if any has waited for long.

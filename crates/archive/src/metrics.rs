@@ -1,5 +1,7 @@
 //! Where a receipt's time goes, and what packing costs.
 
+use std::time::Duration;
+
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -7,18 +9,18 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use super::Throughput;
+use super::admission::Decision;
 use super::planner::Pressure;
 
-type StageSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
+type LabelledSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct StageTimes(pub(crate) [(&'static str, Instant); 5]);
 
 pub(crate) struct Metrics {
-    stage_seconds: StageSeconds,
-    long_batch_seconds: StageSeconds,
+    stage_seconds: LabelledSeconds,
+    long_batch_seconds: LabelledSeconds,
     receipt_seconds: Histogram,
     pub(crate) saved_batches: Counter,
     pub(crate) saved_bytes: Counter,
@@ -34,6 +36,9 @@ pub(crate) struct Metrics {
     backlog_limit: Gauge,
     waiting_bytes: Gauge,
     short_of_pads: Gauge,
+    pub(crate) admission_waiting: Gauge,
+    admission_seconds: LabelledSeconds,
+    admission_refusals: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
 impl Metrics {
@@ -64,6 +69,9 @@ impl Metrics {
             backlog_limit: Gauge::default(), "How many of those the network seems able to carry";
             waiting_bytes: Gauge::default(), "Bytes in memory that wait for a batch";
             short_of_pads: Gauge::default(), "1 while no idle sector has pads for a large file";
+            admission_waiting: Gauge::default(), "Puts and parts that wait to be let in";
+            admission_seconds: Family::new_with_constructor(seconds), "How long those waited, by reason";
+            admission_refusals: Family::default(), "Puts refused for load, by reason";
         }
     }
 
@@ -74,10 +82,16 @@ impl Metrics {
         self.short_of_pads.set(pressure.is_short_of_pads.into());
     }
 
-    pub(crate) fn throughput(&self) -> Throughput {
-        Throughput {
-            saved_bytes: self.saved_bytes.get(),
-            is_short_of_pads: self.short_of_pads.get() > 0,
+    pub(crate) fn is_short_of_pads(&self) -> bool {
+        self.short_of_pads.get() > 0
+    }
+
+    pub(crate) fn admission(&self, decision: Decision, waited: Duration) {
+        let (Decision::Go(Some(reason)) | Decision::Refuse(reason)) = decision else { return };
+        let label = [("reason", reason.label())];
+        self.admission_seconds.get_or_create(&label).observe(waited.as_secs_f64());
+        if matches!(decision, Decision::Refuse(_)) {
+            self.admission_refusals.get_or_create(&label).inc();
         }
     }
 
@@ -99,7 +113,7 @@ impl Metrics {
 }
 
 impl StageTimes {
-    fn observe(self, since: Instant, histograms: &StageSeconds) {
+    fn observe(self, since: Instant, histograms: &LabelledSeconds) {
         for (stage, seconds) in self.seconds(since) {
             histograms.get_or_create(&[("stage", stage)]).observe(seconds);
         }

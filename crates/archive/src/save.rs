@@ -38,7 +38,6 @@ impl Draft {
                 checksum: part.checksum,
                 pieces,
                 end: None,
-                is_patient: true,
             })
         };
         receipt.claim.entry.parts().iter().map(&mut draft).collect()
@@ -58,7 +57,7 @@ impl Archive {
         let mut drafts = content.unwrap_or_default();
         if !is_file {
             // A file has been let in by its writer, and is not turned away after it has been sent.
-            self.0.driver.refusal(true).map_or(Ok(()), Err)?;
+            self.0.driver.refusal().map_or(Ok(()), Err)?;
             self.0.shared_budget.take(&tenant, 0)?;
         }
         let entry = |parts| Entry { label: label.clone(), content: is_file.then_some(parts) };
@@ -124,8 +123,7 @@ impl Archive {
             return Ok(None);
         }
         let memory = self.0.shared_budget.wait(tenant, size_bytes).await;
-        let is_patient = drafts.is_empty() || drafts.iter().any(|draft| draft.is_patient);
-        let sender = Sender { tenant, is_patient, is_bulk: false };
+        let sender = Sender { tenant, is_bulk: false };
         let filed = self.0.driver.file(sender, record, placement, memory).await?;
         if let Some(last) = drafts.last_mut() {
             last.await_end().await?;

@@ -24,7 +24,6 @@ pub struct Writer {
     /// For the buffer. A bulk writer reserves it as it begins each piece.
     memory: Option<Reservation>,
     pieces: Vec<PieceRef>,
-    is_patient: bool,
     is_bulk: bool,
 }
 
@@ -36,8 +35,6 @@ pub struct Draft {
     pub(crate) pieces: Arc<[PieceRef]>,
     /// The bytes after `pieces`, while they may still be waiting for a batch.
     pub(crate) end: Option<End>,
-    /// Whether it waits while nodes have no pads.
-    pub(crate) is_patient: bool,
 }
 
 /// The end of a file, which is given its place only when a batch leaves.
@@ -51,24 +48,12 @@ pub(crate) struct End {
 impl Archive {
     /// Starts on so many bytes, or says at once why they could not be saved.
     pub fn writer(&self, tenant: &str, size_bytes: u64) -> Result<Writer, SaveError> {
-        self.writer_that_waits(true, tenant, size_bytes)
-    }
-
-    /// The same, but a small file waits for pads only if it `is_patient`. All other writes wait, so
-    /// this is the one way in which a flood can be shed.
-    pub fn writer_that_waits(
-        &self,
-        is_patient: bool,
-        tenant: &str,
-        size_bytes: u64,
-    ) -> Result<Writer, SaveError> {
-        let is_patient = is_patient || self.is_large(size_bytes);
-        self.0.driver.refusal(is_patient).map_or(Ok(()), Err)?;
+        self.0.driver.refusal().map_or(Ok(()), Err)?;
         if size_bytes >= self.segment_bytes() as u64 {
             return Ok(self.bulk_writer(tenant, size_bytes));
         }
         let memory = self.0.shared_budget.take(tenant, size_bytes as usize)?;
-        Ok(Writer { is_patient, ..Writer::new(self, tenant, size_bytes, Some(memory)) })
+        Ok(Writer::new(self, tenant, size_bytes, Some(memory)))
     }
 
     /// Like [`Archive::writer`], for bytes that are on the disk: it waits for memory.
@@ -77,17 +62,13 @@ impl Archive {
             return self.bulk_writer(tenant, size_bytes);
         }
         let memory = self.0.shared_budget.wait(tenant, size_bytes as usize).await;
-        Writer { is_patient: true, ..Writer::new(self, tenant, size_bytes, Some(memory)) }
+        Writer::new(self, tenant, size_bytes, Some(memory))
     }
 
     /// Starts on a large file, or on a part of one. It takes no memory that small files need, and
     /// none of them waits behind it.
     pub fn bulk_writer(&self, tenant: &str, size_bytes: u64) -> Writer {
-        Writer { is_patient: true, ..Writer::new(self, tenant, size_bytes, None) }
-    }
-
-    fn is_large(&self, size_bytes: u64) -> bool {
-        size_bytes > SMALL_BYTES.min(self.segment_bytes() - 1) as u64
+        Writer::new(self, tenant, size_bytes, None)
     }
 }
 
@@ -103,7 +84,6 @@ impl Writer {
             is_bulk: memory.is_none(),
             memory,
             pieces: Vec::new(),
-            is_patient: archive.is_large(size_bytes),
         }
     }
 
@@ -196,13 +176,13 @@ impl Writer {
         }
         let checksum = self.checksum();
         let rest = self.cut();
-        let Self { archive, tenant, key, memory, pieces, is_patient, is_bulk, .. } = self;
+        let Self { archive, tenant, key, memory, pieces, is_bulk, .. } = self;
         let end = memory.filter(|_| !rest.bytes.is_empty()).map(|memory| {
             let is_short = rest.bytes.len() <= SMALL_BYTES;
-            let sender = Sender { tenant: &tenant, is_patient, is_bulk };
+            let sender = Sender { tenant: &tenant, is_bulk };
             End { placement: archive.0.driver.add_end(sender, rest, memory), is_short }
         });
-        Ok(Draft { key, checksum, pieces: pieces.into(), end, is_patient })
+        Ok(Draft { key, checksum, pieces: pieces.into(), end })
     }
 
     async fn begin_piece(&mut self) -> Result<(), SaveError> {

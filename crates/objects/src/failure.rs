@@ -2,6 +2,7 @@
 
 use std::io;
 
+use archive::admission::Reason;
 use archive::{RecoverError, SaveError};
 use catalogue::CatalogueError;
 use client::{NoAnswer, SubmitError};
@@ -49,9 +50,9 @@ pub enum Failure {
     #[error("the gateway has too much in hand; try again")]
     Busy,
     #[error(
-        "your uploads arrive faster than the network can save them; send fewer at once, or try again"
+        "your uploads arrive faster than the network can save them: {0}; send fewer at once, or try again"
     )]
-    Overloaded,
+    Overloaded(Reason),
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]
     NoRoom,
     #[error("other uploads fill the gateway's disk; try again")]

@@ -11,7 +11,7 @@ impl From<Failure> for S3Error {
             Failure::TooLittleCredit
             | Failure::TooLittleToRenew { .. }
             | Failure::TooLittleToLock(_) => S3ErrorCode::AccountProblem,
-            Failure::Busy | Failure::Overloaded | Failure::NoRoom | Failure::Crowded { .. } => {
+            Failure::Busy | Failure::Overloaded(_) | Failure::NoRoom | Failure::Crowded { .. } => {
                 S3ErrorCode::SlowDown
             }
             Failure::Revoked => S3ErrorCode::InvalidAccessKeyId,

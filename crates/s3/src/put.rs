@@ -63,10 +63,10 @@ impl Api {
 
         let stage = || self.store.writes.stage(&name, expected.size_bytes, &caller.authority);
         let staging = match self.stage_despite_slow_uploads(stage).await {
-            Err(Failure::Overloaded) if !request.headers.contains_key(EXPECT) => {
+            Err(refusal @ Failure::Overloaded(_)) if !request.headers.contains_key(EXPECT) => {
                 // A client that is still sending would see only that its connection was closed.
                 self.discard(&request, body, &expected).await?;
-                return Err(Failure::Overloaded.into());
+                return Err(refusal.into());
             }
             staging => staging?,
         };

@@ -99,10 +99,7 @@ impl Gateway {
             let segment_bytes = ledger.profile().segment_bytes();
             let size_bytes = segment_bytes / around.luck.pick(&[1, 3, 50, 50, 1000]);
             let content = Content::Piece(size_bytes);
-            self.planner.add(
-                Upload { tenant: "lab".into(), content, is_patient: false, is_bulk: false },
-                now,
-            );
+            self.planner.add(Upload { tenant: "lab".into(), content, is_bulk: false }, now);
             self.interfere(around);
         }
         let balance = ledger.answer(&BalanceOf(self.key.public())).unwrap_or_default();

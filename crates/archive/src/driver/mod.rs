@@ -72,7 +72,6 @@ struct Flight {
 #[derive(Clone, Copy)]
 pub(super) struct Sender<'a> {
     pub(super) tenant: &'a str,
-    pub(super) is_patient: bool,
     pub(super) is_bulk: bool,
 }
 
@@ -119,8 +118,8 @@ impl Driver {
         self.tell(Event::MayOpenSectors);
     }
 
-    pub(super) fn refusal(&self, is_patient: bool) -> Option<SaveError> {
-        lock(&self.state).planner.refusal(is_patient, self.now())
+    pub(super) fn refusal(&self) -> Option<SaveError> {
+        lock(&self.state).planner.refusal(self.now())
     }
 
     pub(super) fn is_ready(&self) -> bool {
@@ -170,7 +169,7 @@ impl Driver {
         let mut builder = BatchBuilder::new(size_bytes);
         let placed = builder.lay(piece);
         builder.hold(memory);
-        let sender = Sender { tenant, is_patient: true, is_bulk: true };
+        let sender = Sender { tenant, is_bulk: true };
         self.add(sender, Content::Piece(size_bytes), QueuedUpload::Full(builder));
         self.has_news.notify_one();
         placed
@@ -221,8 +220,8 @@ impl Driver {
     }
 
     fn add(&self, sender: Sender, content: Content, queued: QueuedUpload) {
-        let Sender { tenant, is_patient, is_bulk } = sender;
-        let upload = Upload { tenant: tenant.into(), content, is_patient, is_bulk };
+        let Sender { tenant, is_bulk } = sender;
+        let upload = Upload { tenant: tenant.into(), content, is_bulk };
         let mut state = lock(&self.state);
         let id = state.planner.add(upload, self.now());
         state.uploads.insert(id, queued);

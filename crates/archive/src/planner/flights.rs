@@ -73,7 +73,6 @@ pub(super) struct Batch {
     pub(super) shape: Shape,
     /// When its oldest upload was added.
     pub(super) since: Duration,
-    pub(super) is_patient: bool,
     pub(super) history: History,
 }
 

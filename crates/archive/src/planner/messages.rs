@@ -26,8 +26,6 @@ pub struct Upload {
     pub tenant: String,
     /// What it is.
     pub content: Content,
-    /// Whether it waits while nodes have no pads, as part of a large file does, or is refused.
-    pub is_patient: bool,
     /// Whether it belongs to a large file, whose time depends on throughput and not on latency.
     pub is_bulk: bool,
 }

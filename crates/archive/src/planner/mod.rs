@@ -51,8 +51,8 @@ use super::directory::FOOTER_BYTES;
 /// The longest piece that shares a batch with records, and the size at which such a batch is long
 /// enough. A longer one would be slow to send, and would hold up the small files in it.
 pub const SMALL_BYTES: usize = 1 << 20;
-/// How long an impatient upload waits for a pad before it is refused.
-pub const MAX_WAIT_FOR_PADS: Duration = Duration::from_secs(2);
+/// Under load, pads run out for shorter times than this.
+const LASTING_LACK: Duration = Duration::from_secs(2);
 /// The size at which a shared batch of medium pieces is long enough. More would delay each of them.
 const MEDIUM_BATCH_BYTES: usize = 2 << 20;
 /// A batch that would leave fewer pages than this is padded, so that its segment is complete.
@@ -184,7 +184,7 @@ impl Planner {
         let is_full = pages as usize * PAGE_BYTES == self.segment_bytes;
         let class = if is_full { Class::Full } else { Class::Small };
         let shape = Shape { need: Need { class, pages, pads: Pads::Any }, is_backlog: is_full };
-        let batch = Batch { shape, since: now, is_patient: true, history: History::default() };
+        let batch = Batch { shape, since: now, history: History::default() };
         self.flights.adopt(id, batch);
         id
     }
@@ -254,7 +254,7 @@ impl Planner {
         self.flights.refuse_hopeless(cx);
         let mut unmet = self.flights.resend(cx);
         unmet.extend(self.send_new_batches(now));
-        self.shed(!unmet.is_empty(), now);
+        self.end_stall(!unmet.is_empty(), now);
 
         self.sectors.tend_lanes(&self.flights.lanes_in_use(), &mut self.commands, now);
         let waiting_bytes: usize = self.queues.iter().map(Queue::waiting_bytes).sum();
@@ -267,7 +267,7 @@ impl Planner {
             self.pad_queue.note_waiting_upload(now);
         }
         self.ask_for_pads(now);
-        // Uploads that are turned away never wait here, and yet other nodes may have pads for them.
+        // A balancer sends nothing to a gateway that has no pads, and yet other nodes may have some.
         let is_stuck = self.pad_queue.is_wanted(now) || self.sectors.are_all_useless();
         unmet.extend((self.has_no_pads(now) && is_stuck).then_some(Pads::Any));
         let wanted_pads = unmet.into_iter().find(|pads| self.sectors.lack(*pads, now));
@@ -283,17 +283,13 @@ impl Planner {
     }
 
     /// Why a new upload would be refused, if that is known already.
-    pub fn refusal(&mut self, is_patient: bool, now: Duration) -> Option<SaveError> {
+    pub fn refusal(&mut self, now: Duration) -> Option<SaveError> {
         self.sectors.redraws.note_upload();
-        let is_busy = self.has_no_pads(now) && !is_patient;
-        if is_busy {
-            self.pad_queue.note_waiting_upload(now);
-        }
-        self.obstacle(now).or(is_busy.then_some(SaveError::Busy))
+        self.obstacle(now)
     }
 
     fn has_no_pads(&self, now: Duration) -> bool {
-        self.padless_since.is_some_and(|since| since + MAX_WAIT_FOR_PADS <= now)
+        self.padless_since.is_some_and(|since| since + LASTING_LACK <= now)
     }
 
     /// The nodes that new sectors should leave out.
@@ -480,7 +476,6 @@ impl Planner {
                 is_backlog: matches!(source, Source::Backlog(_)),
             },
             since: load.since,
-            is_patient: load.is_patient,
             history: History::default(),
         };
         let cx = &mut Context {
@@ -492,27 +487,14 @@ impl Planner {
         self.flights.launch(id, batch, to, cx);
     }
 
-    /// Refuses what has waited too long. Only the ledger's clock ends a wait for anything but pads,
-    /// so uploads outlast a halted ledger.
-    fn shed(&mut self, is_blocked: bool, now: Duration) {
+    /// Refuses what waits, once nothing has been sent for very long. That goes by the ledger's clock, so
+    /// uploads outlast a halted ledger.
+    fn end_stall(&mut self, is_blocked: bool, now: Duration) {
         let has_no_pads = self.sectors.lack(Pads::Any, now);
         let is_padless = has_no_pads && !self.sectors.can_take_more(now);
         self.padless_since = is_padless.then(|| self.padless_since.unwrap_or(now));
 
         let is_short = self.sectors.lack(Pads::Unreserved, now);
-        if let Some(cutoff) = now.checked_sub(MAX_WAIT_FOR_PADS).filter(|_| is_short) {
-            let barred = self.barred_from_reserve(now);
-            let queue = &mut self.queues[Class::Small as usize];
-            let starved = if has_no_pads { queue.tenants(|_| true) } else { barred };
-            let shed = queue.shed(&starved, cutoff).into_iter();
-            self.commands.extend(shed.map(|id| Command::RefuseUpload(id, SaveError::Busy)));
-            let is_starved = |batch: &Batch| {
-                let lacks_pads = has_no_pads || batch.shape.need.pads == Pads::Unreserved;
-                lacks_pads && !batch.is_patient && batch.since <= cutoff
-            };
-            self.flights.refuse(SaveError::Busy, is_starved, &mut self.commands);
-        }
-
         let is_blocked = is_blocked || (is_short && !self.queues.iter().all(Queue::is_empty));
         self.stalled_since = self.stalled_since.or(self.tick).filter(|_| is_blocked);
         let has_stalled =

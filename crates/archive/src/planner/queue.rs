@@ -33,7 +33,6 @@ struct Waiting {
     size_bytes: usize,
     cuts_left: usize,
     since: Duration,
-    is_patient: bool,
 }
 
 /// What has been taken for one batch.
@@ -42,8 +41,6 @@ pub(super) struct Load {
     pub(super) used_bytes: usize,
     /// When its oldest upload was added.
     pub(super) since: Duration,
-    /// Whether any of its uploads is patient.
-    pub(super) is_patient: bool,
 }
 
 /// The tenants that may share a batch.
@@ -62,7 +59,6 @@ impl Queue {
             size_bytes,
             cuts_left: if is_piece { MAX_SLICES - 1 } else { 0 },
             since: now,
-            is_patient: upload.is_patient,
         });
     }
 
@@ -94,7 +90,7 @@ impl Queue {
     /// Takes uploads in turn until there are `enough_bytes` of them, or no more fit in `room_bytes`.
     pub(super) fn take(&mut self, among: &Tenants, room_bytes: usize, enough_bytes: usize) -> Load {
         let mut load =
-            Load { slices: Vec::new(), used_bytes: 0, since: Duration::MAX, is_patient: false };
+            Load { slices: Vec::new(), used_bytes: 0, since: Duration::MAX };
         while load.used_bytes < enough_bytes
             && let Some(tenant) = self.next(among, room_bytes - load.used_bytes)
         {
@@ -113,24 +109,6 @@ impl Queue {
             }
         }
         load
-    }
-
-    /// Removes these tenants' impatient uploads that were added by `cutoff`.
-    pub(super) fn shed(&mut self, among: &Tenants, cutoff: Duration) -> Vec<UploadId> {
-        let mut shed = Vec::new();
-        for (_, line) in self.lines.iter_mut().filter(|(tenant, _)| among.contains(*tenant)) {
-            line.uploads.retain(|upload| {
-                let stays = upload.is_patient || upload.since > cutoff;
-                if !stays {
-                    line.waiting_bytes -= upload.size_bytes;
-                    shed.push(upload.id);
-                }
-                stays
-            });
-        }
-        self.lines.retain(|_, line| !line.uploads.is_empty());
-        self.order.retain(|tenant| self.lines.contains_key(tenant));
-        shed
     }
 
     /// Removes everything.
@@ -163,7 +141,6 @@ impl Line {
         load.slices.push(Slice { upload: upload.id, size_bytes });
         load.used_bytes += used_bytes;
         load.since = load.since.min(upload.since);
-        load.is_patient |= upload.is_patient;
         upload.size_bytes -= size_bytes;
         if upload.size_bytes == 0 {
             self.uploads.pop_front();

@@ -9,14 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::Draft;
-use fair::Shares;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use metadata::names::Name;
 use metadata::{Kind, PartId};
 use protocol::Claim;
 use tenants::Authority;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::spool::Staged;
@@ -29,9 +28,6 @@ const THROTTLED_RATE: f64 = 1e6;
 /// Stock clients give up after 60 s of silence.
 const MAX_DELAY: Duration = Duration::from_secs(45);
 const PARTS_AT_ONCE: usize = 64;
-/// A part that is only partly saved when its gateway dies must be saved again, so a tenant's parts
-/// leave one after another, and do not all advance together.
-const READS_AT_ONCE: usize = 2;
 
 /// It is ready when a part's client may send more.
 pub type Throttle = BoxFuture<'static, ()>;
@@ -42,35 +38,6 @@ enum Sent {
     Saved(Box<Claim>),
 }
 
-/// Bounds the parts that each tenant has on their way to the network.
-pub(super) struct PartBacklog {
-    most_mib: u32,
-    room_mib: Shares<String>,
-    reads: Shares<String>,
-}
-
-impl PartBacklog {
-    pub(crate) fn new(most_bytes: u64) -> Self {
-        let most_mib = mib(most_bytes);
-        Self {
-            most_mib,
-            room_mib: Shares::new(most_mib as usize),
-            reads: Shares::new(READS_AT_ONCE),
-        }
-    }
-
-    /// Waits for room, in the order of arrival. However large the parts, two fit.
-    async fn join(&self, tenant: &str, size_bytes: u64) -> OwnedSemaphorePermit {
-        let wanted = mib(size_bytes).min(self.most_mib / 2).max(1);
-        self.room_mib.take(tenant.into(), wanted).await
-    }
-
-    /// Waits for a turn to read a part from the spool.
-    pub(crate) async fn turn_to_read(&self, tenant: &str) -> OwnedSemaphorePermit {
-        self.reads.take(tenant.into(), 1).await
-    }
-}
-
 impl Writes {
     /// Saves a part in the background. If that save fails or the gateway stops, the part stays in the
     /// spool, and the completion saves it.
@@ -79,7 +46,7 @@ impl Writes {
         let writes = self.clone();
         let tenant = tenant.to_owned();
         tokio::spawn(async move {
-            let _room = writes.part_backlog.join(&tenant, part.size_bytes).await;
+            let _pass = writes.archive.gate().admit_part(&tenant, part.size_bytes).await;
             _ = has_room.send(());
             if let Err(error) = writes.save_part(&tenant, part).await {
                 tracing::info!(%error, upload = %part.upload, part.number, "a part is not saved yet");
@@ -186,8 +153,4 @@ impl Writes {
             Ok(())
         })
     }
-}
-
-fn mib(size_bytes: u64) -> u32 {
-    size_bytes.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX)
 }

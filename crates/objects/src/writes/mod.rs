@@ -1,8 +1,6 @@
 //! The life of one write: take a turn, reserve the price, save, record, charge.
 
 mod arrivals;
-mod backlog;
-mod company;
 mod early_parts;
 mod fresh_parts;
 mod in_flight;
@@ -12,10 +10,12 @@ mod settings;
 mod spool;
 mod tags;
 
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use archive::admission::{Pass, Put};
 use archive::{Archive, Draft, Holdup, SaveError, Writer};
 use catalogue::{
     Basis, Began, Catalogue, Condition, Intent, Premises, RunId, Turn, fingerprint, lock_slot,
@@ -33,9 +33,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::arrivals::Arrivals;
 pub use self::arrivals::Download;
-use self::backlog::{Backlogs, Queued};
-use self::company::Company;
-use self::early_parts::PartBacklog;
 pub use self::early_parts::Throttle;
 use self::fresh_parts::PartsUnderWay;
 pub use self::in_flight::PendingWrite;
@@ -122,10 +119,10 @@ impl Content {
         }
     }
 
-    /// A put's place in its tenant's queue, which it keeps until its receipt.
-    fn take_place(&mut self) -> Option<Queued> {
+    /// A put's place in its sender's window, which it keeps until its receipt.
+    fn take_pass(&mut self) -> Option<Pass> {
         let Self::Staged(bodies) = self else { return None };
-        bodies.first_mut()?.queued.take()
+        bodies.first_mut()?.pass.take()
     }
 
     /// When a put began, if it may be dated by that.
@@ -201,9 +198,7 @@ pub struct Writes {
     accounts: Arc<Accounts>,
     in_flight: WritesInFlight,
     arrivals: Arrivals,
-    backlogs: Backlogs,
-    company: Company,
-    part_backlog: PartBacklog,
+    names: RandomState,
     parts_under_way: PartsUnderWay,
     spool: Spool,
     upload_notes: UploadNotes,
@@ -220,7 +215,7 @@ impl Writes {
         options: &Options,
         registry: &mut Registry,
     ) -> io::Result<Self> {
-        let (in_flight, busy_bytes) = (WritesInFlight::default(), handles.archive.busy_bytes());
+        let in_flight = WritesInFlight::default();
         in_flight.register(registry);
         Ok(Self {
             archive: handles.archive.clone(),
@@ -234,9 +229,7 @@ impl Writes {
             accounts: accounts.clone(),
             in_flight,
             arrivals: Arrivals::default(),
-            backlogs: Backlogs::new(busy_bytes),
-            company: Company::default(),
-            part_backlog: PartBacklog::new(busy_bytes),
+            names: RandomState::new(),
             parts_under_way: PartsUnderWay::default(),
             spool: Spool::open(&options.data_dir, &options.shared_dir)?,
             upload_notes: UploadNotes::under(&options.shared_dir),
@@ -499,12 +492,9 @@ impl Writes {
         let Intent { name, charge, upload, part, .. } = intent;
         let charge = charge - set_aside;
         let saved_ms = now_ms();
-        let mut queued = content.take_place();
-        queued.iter_mut().for_each(|it| it.begin_waiting(Instant::now()));
+        let pass = content.take_pass();
         let saved = async {
             let (tenant, is_part) = (&name.bucket.tenant, part.is_some());
-            // Only a put has passed admission, and so can have been found to be part of a flood.
-            let is_patient = queued.as_ref().is_none_or(|it| it.is_patient);
             let sha256 = content.sha256();
             // A later date would have `sync` skip an edit that was made during the upload.
             // Clients compare whole seconds.
@@ -516,7 +506,7 @@ impl Writes {
             };
             let early_parts = content.early_parts();
             let drafts = match reused {
-                None => Box::pin(self.pack(tenant, content, is_part, is_patient)).await?,
+                None => Box::pin(self.pack(tenant, content, is_part)).await?,
                 reused => reused,
             };
             // Parts can wait long for the nodes, and a key that is revoked meanwhile completes nothing.
@@ -540,13 +530,8 @@ impl Writes {
         let outcome = saved.await;
         match (&outcome, upload) {
             (Ok(_), Some(upload)) => self.remove_upload(upload).await,
-            (Ok(_), None) => {}
-            (Err(failure), _) => {
-                if let (Failure::Busy, Some(queued)) = (failure, queued) {
-                    queued.note_shed(Instant::now());
-                }
-                self.withdraw(version, place).await;
-            }
+            (Ok(_), None) => pass.into_iter().for_each(Pass::end_saved),
+            (Err(_), _) => self.withdraw(version, place).await,
         }
         outcome
     }
@@ -595,7 +580,6 @@ impl Writes {
         tenant: &str,
         content: Content,
         is_part: bool,
-        is_patient: bool,
     ) -> Result<Option<Vec<Draft>>, Failure> {
         let early_parts = content.early_parts();
         let mut bodies = match content {
@@ -607,7 +591,6 @@ impl Writes {
             }
         };
         let _pins = self.spool.pin(&mut bodies, &self.catalogue).await?;
-        let _turn = if is_part { Some(self.part_backlog.turn_to_read(tenant).await) } else { None };
         // These can fail at the tenant's will, so nothing that it has yet to pay for is sent before.
         let is_under_way = is_part || !early_parts.is_empty();
         let mut early_drafts = self.part_drafts(tenant, early_parts).await?.into_iter();
@@ -621,7 +604,7 @@ impl Writes {
             let mut writer = if is_under_way || !drafts.is_empty() {
                 self.archive.bulk_writer(tenant, body.size_bytes)
             } else {
-                match self.archive.writer_that_waits(is_patient, tenant, body.size_bytes) {
+                match self.archive.writer(tenant, body.size_bytes) {
                     Err(SaveError::Busy) if body.takes_room() => {
                         self.archive.next_writer(tenant, body.size_bytes).await
                     }
@@ -645,8 +628,8 @@ impl Writes {
         Ok(writer.finish()?)
     }
 
-    /// Makes room for a file's body, unless it is plain already that the tenant cannot pay, or that
-    /// the file would wait too long.
+    /// Waits for a file's turn and makes room for its body, unless its sender is overloading the
+    /// network, or it is plain already that the tenant cannot pay.
     pub async fn stage(
         &self,
         name: &Name,
@@ -656,12 +639,9 @@ impl Writes {
         let tenant = &name.bucket.tenant;
         let arrival = self.arrivals.begin(name);
         let is_in_flight = self.in_flight.unheard(name).is_some();
-        let (network, now) = (self.archive.throughput(), Instant::now());
-        let put = (name, size_bytes, authority.limited_key());
-        let queued = self.backlogs.join(put, is_in_flight, network, now)?;
-        if queued.is_of_a_flood {
-            self.company.pace_flood(tenant, daemon::blocking(|| ())).await;
-        }
+        let (limited_key, name_hash) = (authority.limited_key(), self.names.hash_one(name));
+        let put = Put { tenant, limited_key, name_hash, size_bytes, is_repeat: is_in_flight };
+        let pass = self.archive.gate().admit_put(put).await.map_err(Failure::Overloaded)?;
         // A retry is paid for already.
         if !self.accounts.can_pay(tenant, size_bytes).await?
             && !is_in_flight
@@ -671,7 +651,7 @@ impl Writes {
             return Err(Failure::TooLittleCredit);
         }
         let mut staging = self.spool.stage(Sender { tenant, authority }, size_bytes).await?;
-        (staging.queued, staging.arrival) = (Some(queued), Some(arrival));
+        (staging.pass, staging.arrival) = (Some(pass), Some(arrival));
         Ok(staging)
     }
 
@@ -687,7 +667,7 @@ impl Writes {
 
     /// Notes that a tenant is using the gateway, so that others' floods leave it room.
     pub fn note_request(&self, tenant: &str) {
-        self.company.note_request(tenant);
+        self.archive.gate().note_request(tenant);
     }
 
     /// What holds up this gateway's uploads, if any has waited for long.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use archive::Writer;
+use archive::admission::Pass;
 use catalogue::{Catalogue, Spooled};
 use fair::{Permit, Quota, is_fair};
 use metadata::PartId;
@@ -21,7 +22,6 @@ use tokio::fs::File;
 
 use super::Writes;
 use super::arrivals::Arrival;
-use super::backlog::Queued;
 use crate::failure::Failure;
 
 /// A body up to this size stays in memory, and takes no room in the spool.
@@ -61,7 +61,7 @@ pub struct Staging {
     hasher: Box<blake3::Hasher>,
     /// `None` for a part, whose SHA-256 says nothing of its file's.
     sha256: Option<sha2::Sha256>,
-    pub(super) queued: Option<Queued>,
+    pub(super) pass: Option<Pass>,
     pub(super) arrival: Option<Box<Arrival>>,
 }
 
@@ -74,7 +74,7 @@ pub struct Staged {
     pub(crate) sha256: Option<Sha256>,
     /// Set for a part that has an entry of its own, whose pieces its file takes over.
     pub(crate) early_part: Option<PartId>,
-    pub(super) queued: Option<Queued>,
+    pub(super) pass: Option<Pass>,
     pub(super) arrival: Option<Box<Arrival>>,
 }
 
@@ -363,7 +363,7 @@ impl Staging {
             blake3,
             sha256,
             early_part: None,
-            queued: self.queued,
+            pass: self.pass.inspect(Pass::note_whole),
             arrival: self.arrival,
         }
     }
@@ -384,7 +384,7 @@ impl Staged {
             blake3,
             sha256: None,
             early_part: None,
-            queued: None,
+            pass: None,
             arrival: None,
         }
     }

@@ -1,0 +1,37 @@
+# One admission controller
+
+**The problem.** On an overloaded network, puts waited 25 to 53 s for a receipt or a refusal. Nine mechanisms could delay or refuse one, and none knew of the others.
+
+| mechanism | what it did | now |
+|---|---|---|
+| the backlog of each tenant's puts | refused by an estimated wait, once a put had waited 10 s | `Admission` |
+| the pacing of floods | slowed puts beyond 256 beside other tenants | `Admission` |
+| the backlog of parts | bounded parts on their way, and let two be read at once | `Admission`, without the bound on reads |
+| the planner's shedding | refused "impatient" uploads after 2 s without pads, and then at once | deleted, with the flag that six types carried |
+| the planner's shares | keep a reserve of pads, and floods apart | stays: it orders batches, and refuses nothing |
+| the archive's memory, the spool's disk, the memory for chunked bodies, and 32,768 writes in flight | fixed bounds on one resource each | these four stay, and the windows keep a load below the first |
+
+So one type now makes every decision that depends on load. The fixed bounds also cover reads, deletions and copies, which pass no admission.
+
+**The roofline.** Nodes that are short of pads have all the work that they can take, so a queue at the gateway adds nothing to what is saved. It need only hold what one receipt's time takes, about half a second's worth.
+But an overload cannot be told from a burst of five seconds in less than five seconds.
+
+**The design.** The old rule let everything in for those first seconds, and what was in had to be saved. Now a put beyond its sender's window waits with its body unread, where it can still be refused. When the sender is seen to go on growing, its whole line is refused.
+No timer refuses anything, so a client with a fixed number of uploads only waits, whatever the cause and however long it lasts. [The manual](../docs/operations/s3.md#overload) has the rule.
+
+These figures are from admission and the planner together on virtual time: 16 nodes across regions that seal 50 MB/s, offered three times that for 90 s. A light tenant sends five small files a second and a few of 1 to 4 MiB, with a calm p99 of 0.34 s.
+
+| the heavy tenant's files | saved in the last minute, of the capacity | its receipts: p50, longest | longest wait for a refusal | the light tenant's p99 |
+|---|---|---|---|---|
+| 0.3 to 0.9 MB | 98% | 1.3 s, 6.9 s | 4.5 s | 0.35 s |
+| 1 to 4 MiB | 96% | 1.8 s, 7.3 s | 3.0 s | 0.34 s |
+| 10 to 40 MiB | 109%, from the stock of pads | 6.0 s, 11 s | 4.0 s | 0.34 s |
+
+| option | result |
+|---|---|
+| a window of one second's savings for an overloading sender, and not two | Its p50 halves, and 94 to 97% is saved. That is too near the target for a network whose receipts take a second under load |
+| forget a shortage of pads after 0.1 s, and not 2 s | We expected shorter waits, and the p50 rose to 3 to 4 s. Each freed pad opened the wide window |
+| refuse whatever has waited 5 s | Not built. Three tries of the AWS CLI would end within a short outage |
+
+**The cost.** A put that is in is never shed, so where pads come back in lumps it waits for the next lump. On a network whose pads all return every 12 s, small files of a flood waited up to 9 s, where shedding had bounded that at 2 s. Only those beyond 256 open could be shed, though.
+A client that gives up while it is in line has sent nothing that its retry could join. The first 16 never wait there, which covers the AWS CLI.
