@@ -68,6 +68,8 @@ pub(super) enum Lane {
     },
     Filling {
         class: Class,
+        /// Whether it is kept for the batches that may take the reserve.
+        is_reserve: bool,
         batches: u32,
         next_page: u32,
         expires: Duration,
@@ -156,8 +158,9 @@ impl Sectors {
                     (0, 0, opened)
                 }
                 // Small files keep their lanes to themselves, so that they never wait for a long batch.
-                Lane::Filling { class, batches, next_page, .. }
+                Lane::Filling { class, is_reserve, batches, next_page, .. }
                     if (class == Class::Small) == (need.class == Class::Small)
+                        && (!is_reserve || need.pads == Pads::Any)
                         && next_page + need.pages <= self.shared_pages =>
                 {
                     (batches, next_page, now)
@@ -202,10 +205,13 @@ impl Sectors {
             self.first_batches.begun(now);
         }
         let lane = self.lane(to.lane).expect("it was just picked");
-        let expires = if let Lane::Filling { expires, .. } = *lane { expires } else { now + life };
+        let (expires, is_reserve) = match *lane {
+            Lane::Filling { expires, is_reserve, .. } => (expires, is_reserve),
+            unused => (now + life, !unused.is_spare_for(Pads::Unreserved)),
+        };
         *lane = match is_last {
             true => Lane::Closing { is_frozen: false },
-            false => Lane::Filling { class: need.class, batches: to.index + 1, next_page, expires },
+            false => Lane::Filling { class: need.class, is_reserve, batches: to.index + 1, next_page, expires },
         };
         is_last
     }

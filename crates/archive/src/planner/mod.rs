@@ -106,11 +106,13 @@ enum Source {
     /// The small files of tenants that flood, or must leave the reserve alone. They travel as medium ones
     /// do, so that they neither lengthen other tenants' batches nor fill the lanes that those have begun.
     Flood,
+    /// The medium files of light tenants, while others have taken all pads but the reserve.
+    Light,
 }
 
 impl Source {
     /// Somebody is waiting for each of these, so they always go first.
-    const FIRST: [Self; 2] = [Self::Shared(Class::Small), Self::Shared(Class::Medium)];
+    const FIRST: [Self; 3] = [Self::Shared(Class::Small), Self::Light, Self::Shared(Class::Medium)];
     /// The others take turns.
     const IN_TURN: [Self; 4] = [
         Self::Backlog(Class::Full),
@@ -124,6 +126,7 @@ impl Source {
         match self {
             Self::Shared(class) | Self::Backlog(class) => (class, class),
             Self::Flood => (Class::Small, Class::Medium),
+            Self::Light => (Class::Medium, Class::Medium),
         }
     }
 }
@@ -377,7 +380,7 @@ impl Planner {
             }
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
             _ if !self.is_due(source, now) => return Offer::NothingDue,
-            Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
+            Source::Shared(Class::Small) | Source::Light => (least_bytes + FOOTER_BYTES, Pads::Any),
             _ => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
         };
         let need = Need { class, pages: least_bytes.div_ceil(PAGE_BYTES) as u32, pads };
@@ -402,6 +405,13 @@ impl Planner {
             }
             Source::Flood if self.sectors.is_down_to_reserve(now) => self.barred_from_reserve(now),
             Source::Flood => self.shares.flooding(now),
+            Source::Light
+                if !self.queues[Class::Medium as usize].is_empty()
+                    && self.sectors.is_down_to_reserve(now) =>
+            {
+                self.shares.light(now)
+            }
+            Source::Light => Tenants::new(),
             Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
         }
     }
@@ -455,7 +465,7 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(_) | Source::Flood => self.batch_bytes(need.class),
+            Source::Shared(_) | Source::Flood | Source::Light => self.batch_bytes(need.class),
             Source::Backlog(_) => room_bytes,
         };
         let load = self.queues[source.classes().0 as usize].take(among, room_bytes, enough_bytes);

@@ -7,6 +7,8 @@ use super::queue::Tenants;
 
 /// More uploads a second are a flood. A file is two, its piece and its record.
 const FLOOD_UPLOADS_PER_S: f64 = 800.0;
+/// A tenant is light beside one that offers this many times as much.
+const LIGHT_PARTS: f64 = 8.0;
 
 pub(super) struct Shares {
     /// One for each tenant that has ever uploaded, which the gateway's configuration bounds.
@@ -28,7 +30,6 @@ impl Shares {
         Self { tenants: BTreeMap::new(), window }
     }
 
-    /// Bytes count whether or not they are saved, so a tenant that is refused and retries stays heavy.
     pub(super) fn offered(&mut self, tenant: &str, size_bytes: usize, now: Duration) {
         let demand = self.tenants.entry(tenant.to_owned()).or_default();
         demand.recent_bytes = demand.at(now, self.window) + size_bytes as f64;
@@ -52,11 +53,23 @@ impl Shares {
     /// The tenants that have offered more than the mean of those that were active within a window.
     /// One that is alone has not.
     pub(super) fn heavy(&self, now: Duration) -> Tenants {
-        let active = self.tenants.iter().filter(|(_, it)| now < it.last_upload + self.window);
-        let active = Vec::from_iter(active.map(|(tenant, it)| (tenant, it.at(now, self.window))));
+        let active = self.active(now);
         let mean_bytes = active.iter().map(|(_, bytes)| bytes).sum::<f64>() / active.len() as f64;
         let heavy = active.into_iter().filter(|(_, bytes)| *bytes > mean_bytes);
         heavy.map(|(tenant, _)| tenant.clone()).collect()
+    }
+
+    /// The active tenants that have offered far less than another.
+    pub(super) fn light(&self, now: Duration) -> Tenants {
+        let active = self.active(now);
+        let most_bytes = active.iter().map(|(_, bytes)| *bytes).fold(0.0, f64::max);
+        let light = active.into_iter().filter(|(_, bytes)| *bytes < most_bytes / LIGHT_PARTS);
+        light.map(|(tenant, _)| tenant.clone()).collect()
+    }
+
+    fn active(&self, now: Duration) -> Vec<(&String, f64)> {
+        let active = self.tenants.iter().filter(|(_, it)| now < it.last_upload + self.window);
+        active.map(|(tenant, it)| (tenant, it.at(now, self.window))).collect()
     }
 }
 
