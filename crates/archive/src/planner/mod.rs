@@ -61,7 +61,8 @@ const MIN_ROOM_PAGES: u32 = (MIN_CUT_BYTES + FOOTER_BYTES).div_ceil(PAGE_BYTES) 
 /// ones leave no more often than this, and only so many in the time that one takes.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const SHORT_BATCHES_IN_FLIGHT: u32 = 10;
-/// The most shared batches of one class that wait for receipts.
+/// The most shared batches of one class that wait for receipts. Only those that are long enough go
+/// beyond a quarter of that, so a halt does not fill it with short ones.
 const MAX_SHARED_BATCHES: usize = 256;
 /// How much of one class may be on the way to nodes in shared batches. It covers 400 MB/s to nodes
 /// that sign in 0.3 s. More would only queue for the link.
@@ -428,12 +429,13 @@ impl Planner {
             (self.flights.shared(class), self.batch_bytes(class));
         let most_bytes =
             if class == Class::Bulk { MAX_UNMASKED_BULK_BYTES } else { MAX_UNMASKED_BYTES };
-        if batches >= MAX_SHARED_BATCHES || unmasked_bytes >= most_bytes {
+        let is_long_enough = self.queues[queue as usize].waiting_bytes() >= batch_bytes;
+        let most_batches = MAX_SHARED_BATCHES / if is_long_enough { 1 } else { 4 };
+        if batches >= most_batches || unmasked_bytes >= most_bytes {
             return false;
         }
         let interval = MIN_INTERVAL.max(self.flights.typical(class) / SHORT_BATCHES_IN_FLIGHT);
         let due = self.last_sent[class as usize] + interval;
-        let is_long_enough = self.queues[queue as usize].waiting_bytes() >= batch_bytes;
         let is_due = batches == 0 || is_long_enough || due <= now;
         if !is_due {
             self.next_poll = self.next_poll.min(due);
