@@ -104,9 +104,11 @@ pub struct Planner {
 enum Source {
     Shared(Class),
     Backlog(Class),
-    /// The small files of tenants that flood, or must leave the reserve alone. They travel as medium ones
-    /// do, so that they neither lengthen other tenants' batches nor fill the lanes that those have begun.
+    /// The small files of tenants that flood. They travel as medium ones do, so that they neither
+    /// lengthen other tenants' batches nor fill the lanes that those have begun.
     Flood,
+    /// The small files of other tenants that may not take the reserve of pads, while only that is left.
+    Heavy,
     /// The medium files of light tenants, while others have taken all pads but the reserve.
     Light,
 }
@@ -115,11 +117,12 @@ impl Source {
     /// Somebody is waiting for each of these, so they always go first.
     const FIRST: [Self; 3] = [Self::Shared(Class::Small), Self::Light, Self::Shared(Class::Medium)];
     /// The others take turns.
-    const IN_TURN: [Self; 4] = [
+    const IN_TURN: [Self; 5] = [
         Self::Backlog(Class::Full),
         Self::Backlog(Class::Bulk),
         Self::Shared(Class::Bulk),
         Self::Flood,
+        Self::Heavy,
     ];
 
     /// The queue that it draws on, and the class of its batches.
@@ -127,6 +130,7 @@ impl Source {
         match self {
             Self::Shared(class) | Self::Backlog(class) => (class, class),
             Self::Flood => (Class::Small, Class::Medium),
+            Self::Heavy => (Class::Small, Class::Small),
             Self::Light => (Class::Medium, Class::Medium),
         }
     }
@@ -404,7 +408,9 @@ impl Planner {
             Source::Shared(Class::Small) => {
                 &self.queues[Class::Small as usize].tenants(|_| true) - &self.shares.flooding(now)
             }
-            Source::Flood if self.sectors.is_down_to_reserve(now) => self.barred_from_reserve(now),
+            Source::Heavy if self.sectors.is_down_to_reserve(now) => {
+                &self.barred_from_reserve(now) - &self.shares.flooding(now)
+            }
             Source::Flood => self.shares.flooding(now),
             Source::Light
                 if !self.queues[Class::Medium as usize].is_empty()
@@ -412,7 +418,7 @@ impl Planner {
             {
                 self.shares.light(now)
             }
-            Source::Light => Tenants::new(),
+            Source::Heavy | Source::Light => Tenants::new(),
             Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
         }
     }
@@ -467,8 +473,8 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(_) | Source::Flood | Source::Light => self.batch_bytes(need.class),
             Source::Backlog(_) => room_bytes,
+            _ => self.batch_bytes(need.class),
         };
         let load = self.queues[source.classes().0 as usize].take(among, room_bytes, enough_bytes);
         let mut pages = (load.used_bytes + footer_bytes).div_ceil(PAGE_BYTES) as u32;
