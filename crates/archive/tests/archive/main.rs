@@ -45,14 +45,18 @@ impl Rig {
 
     /// How many batches the gateway knows to be saved.
     fn saved_batches(&self) -> u64 {
+        self.metric("archive_saved_batches_total")
+    }
+
+    fn metric(&self, name: &str) -> u64 {
         let mut page = String::new();
         prometheus_client::encoding::text::encode(&mut page, &self.registry).unwrap();
-        let count = page.lines().find_map(|it| it.strip_prefix("archive_saved_batches_total "));
+        let count = page.lines().find_map(|it| it.strip_prefix(name)?.strip_prefix(' '));
         count.unwrap().parse().unwrap()
     }
 
     async fn draft(&self, bytes: &[u8]) -> Result<Draft, SaveError> {
-        let mut writer = self.archive.writer_that_waits(false, TENANT, bytes.len() as u64)?;
+        let mut writer = self.archive.writer(TENANT, bytes.len() as u64)?;
         for some in bytes.chunks(10_000) {
             writer.write(some).await?;
         }

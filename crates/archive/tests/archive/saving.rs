@@ -1,3 +1,4 @@
+use archive::admission::{Pass, Put};
 use std::collections::BTreeSet;
 use std::pin::pin;
 
@@ -170,23 +171,36 @@ async fn a_batch_moves_on_from_a_segment_or_a_sector_that_ended_behind_our_back(
 }
 
 #[tokio::test]
-async fn with_no_free_pad_a_small_file_is_refused_and_a_large_one_waits() {
+async fn with_no_free_pad_files_wait_and_a_tenant_with_many_waiting_gets_no_more_in() {
     let standin = StandIn::start(3).await;
     standin.change(|world| world.free_pads = 0);
     let rig = Rig::on(standin, None);
     let bytes = random_bytes(2 * SEGMENT_BYTES + 100);
-    let mut large = pin!(rig.save("large", &bytes));
+    let mut saved = pin!(future::try_join(rig.save("large", &bytes), rig.save("small", b"bytes")));
     tokio::select! {
-        small = rig.save("small", b"bytes") => assert_eq!(small, Err(SaveError::Busy)),
-        large = &mut large => panic!("it did not wait: {:?}", large.err()),
+        () = until_short_of_pads(&rig) => {}
+        saved = &mut saved => panic!("they did not wait: {:?}", saved.err()),
     }
-    until(|| rig.archive.writer_that_waits(false, TENANT, 5).err() == Some(SaveError::Busy)).await;
     assert_eq!(saved_batches(&rig), 0);
     assert!(!rig.archive.ready());
+    let (gate, size_bytes) = (rig.archive.gate(), 2 << 20);
+    let put = Put { tenant: TENANT, limited_key: None, name_hash: 0, size_bytes, is_repeat: false };
+    let passes = Vec::from_iter(std::iter::from_fn(|| gate.admit_put(put).now_or_never()));
+    assert_eq!(passes.len(), 16);
+    passes.iter().flatten().for_each(Pass::note_whole);
+    let mut next = pin!(gate.admit_put(put));
+    assert!(next.as_mut().now_or_never().is_none());
 
     rig.standin.change(|world| world.free_pads = PADS);
-    rig.assert_holds(&large.await.unwrap(), &bytes).await;
-    rig.save("small", b"bytes").await.unwrap();
+    let (large, small) = saved.await.unwrap();
+    rig.assert_holds(&large, &bytes).await;
+    rig.assert_holds(&small, b"bytes").await;
+    next.await.unwrap();
+    assert_eq!(rig.metric(r#"archive_admission_seconds_count{reason="pads"}"#), 1);
+}
+
+async fn until_short_of_pads(rig: &Rig) {
+    until(|| rig.archive.holdup() == Some(archive::Holdup::Pads)).await;
 }
 
 #[tokio::test]
@@ -204,10 +218,7 @@ async fn with_no_free_pad_a_repeated_put_and_a_small_copy_wait() {
         rig.archive.save(label("copy"), Some(vec![writer.finish()?])).await
     };
     let pads_return = async {
-        let mut of_a_flood = rig.archive.writer_that_waits(false, TENANT, 1).unwrap();
-        of_a_flood.write(b"x").await.unwrap();
-        let shed = rig.archive.save(label("flood"), Some(vec![of_a_flood.finish().unwrap()]));
-        assert_eq!(shed.await, Err(SaveError::Busy));
+        until_short_of_pads(&rig).await;
         let lend = async { rig.standin.change(|world| world.free_pads = PADS) };
         future::join(copy(), lend).await.0
     };

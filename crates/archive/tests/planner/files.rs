@@ -75,8 +75,7 @@ impl Files {
     /// Adds a file's pieces and then its record, unless the planner refuses it at once.
     pub(crate) fn add(&mut self, file: File, planner: &mut Planner) {
         let File { tenant, size_bytes, arrives } = file;
-        let is_patient = size_bytes > SMALL_BYTES.min(self.segment_bytes - 1);
-        let outcome = planner.refusal(is_patient, arrives).map(|it| (Err(it), Duration::ZERO));
+        let outcome = planner.refusal(arrives).map(|it| (Err(it), Duration::ZERO));
         self.all.push(Progress { file, unsaved_bytes: size_bytes + RECORD_BYTES, outcome });
         if outcome.is_some() {
             self.answered.push(self.all.len() - 1);
@@ -87,7 +86,7 @@ impl Files {
         let mut follows = None;
         for content in pieces.chain([Content::Record(RECORD_BYTES)]) {
             let is_bulk = size_bytes >= self.segment_bytes;
-            let upload = Upload { tenant: tenant.into(), content, is_patient, is_bulk };
+            let upload = Upload { tenant: tenant.into(), content, is_bulk };
             let id = planner.add(upload, arrives);
             let (Content::Piece(left_bytes) | Content::Record(left_bytes)) = content;
             let file = self.all.len() - 1;

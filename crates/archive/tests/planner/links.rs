@@ -137,8 +137,7 @@ fn over_a_slow_uplink_a_folder_of_small_files_is_sent_about_once() {
 }
 
 #[test]
-fn over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_saved_when_sent_again()
-{
+fn over_a_slow_uplink_small_files_are_not_refused_however_few_pads_there_are() {
     let slow = [(Fault::Slow(Link::FromGateway), Duration::ZERO..Duration::MAX)];
     let refusals = |pads| {
         let file = File { tenant: OTHER, size_bytes: 100_000, arrives: START * 4 };
@@ -148,7 +147,7 @@ fn over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_save
         assert_eq!(run.times(OTHER, Ok(())).len(), 300);
         run.times(OTHER, Err(SaveError::Busy)).len()
     };
-    assert!(refusals(1) > 0);
+    assert_eq!(refusals(1), 0);
     assert_eq!(refusals(4), 0);
     assert_eq!(refusals(8), 0);
 }

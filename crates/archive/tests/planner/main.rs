@@ -8,13 +8,14 @@ mod large;
 mod links;
 mod network;
 mod one_lane;
+mod overload;
 mod placement;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use archive::SaveError;
-use archive::planner::{Command, Content, MAX_WAIT_FOR_PADS, Planner, Upload};
+use archive::planner::{Command, Content, Planner, Upload};
 use proptest::prelude::*;
 use protocol::Profile;
 use rand::rngs::StdRng;
@@ -395,7 +396,7 @@ fn with_every_node_dead_files_are_refused_after_one_wait_and_saved_once_the_node
         let now = network.next_step().min(planner.next_poll());
         assert!(now < arrives + wait, "a large file is still waiting");
         if let Some(content) = large.take_if(|_| now >= arrives) {
-            let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: true };
+            let upload = Upload { tenant: LAB.into(), content, is_bulk: true };
             planner.add(upload, now);
         }
         if network.next_step() <= now
@@ -459,27 +460,6 @@ fn a_gateway_whose_batches_all_fail_is_not_ready_until_it_is_time_to_try_again()
 fn uploads_outlast_a_halted_ledger() {
     let faults = [(Fault::Halted, seconds(10)..seconds(400))];
     Run::of(one_machine(), 1, &faults, steady(LAB, 5.0, 1000..20_000, seconds(60))).p99(LAB);
-}
-
-#[test]
-fn offered_twice_what_nodes_can_seal_the_excess_is_refused_promptly() {
-    let shape = Shape { pads: 16, ..one_machine() };
-    let segments_per_second = 12.0 * 16.0 / 3.0 / shape.sealing.as_secs_f64();
-    let sealable_bytes = segments_per_second * 120.0 * shape.profile.segment_bytes() as f64;
-    let load = steady(LAB, 2.0 * sealable_bytes / 120.0 / 1e5, SMALL_FILES, seconds(120));
-    let run = Run::of(shape, 1, &[], load);
-    let [saved, refused] = [Ok(()), Err(SaveError::Busy)].map(|result| run.times(LAB, result));
-    let goodput = run.saved_bytes() as f64 / sealable_bytes;
-    println!("{} saved, within {:.2?}: {goodput:.2} of the limit", saved.len(), saved.last());
-    println!(
-        "{} refused, within {:.2?}; {:.2} disk bytes a byte",
-        refused.len(),
-        refused.last(),
-        run.disk_ratio()
-    );
-    assert_eq!(saved.len() + refused.len(), run.files.len());
-    assert!(saved.iter().chain(&refused).all(|took| *took <= MAX_WAIT_FOR_PADS + seconds(1)));
-    assert!(goodput >= 0.75);
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn with_an_unused_lane(pads: &[u32]) -> Planner {
 
 fn add_piece(planner: &mut Planner, size_bytes: usize) {
     let content = Content::Piece(size_bytes);
-    planner.add(Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: false }, START);
+    planner.add(Upload { tenant: LAB.into(), content, is_bulk: false }, START);
 }
 
 fn sends(planner: &mut Planner, now: Duration) -> bool {

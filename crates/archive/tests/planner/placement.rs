@@ -72,7 +72,7 @@ impl World {
     /// Says whether a small file is saved in that time.
     fn saves_within(&mut self, time: Duration) -> bool {
         let (content, before) = (Content::Record(1000), self.saved.len());
-        let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: false };
+        let upload = Upload { tenant: LAB.into(), content, is_bulk: false };
         self.planner.add(upload, self.now);
         self.wait(time);
         self.saved.len() > before
@@ -205,7 +205,7 @@ fn a_region_s_only_node_is_not_left_out_because_we_have_its_only_pad() {
     // The second needs a new lane, and so new sectors are drawn.
     assert!(world.saves_within(seconds(1)));
     let content = Content::Piece(Profile::rig().segment_bytes());
-    let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: true };
+    let upload = Upload { tenant: LAB.into(), content, is_bulk: true };
     world.planner.add(upload, world.now);
     world.wait(seconds(10));
     assert!(world.sectors.iter().all(|it| it.contains(&LONE)), "a sector has two regions");
@@ -279,7 +279,7 @@ fn no_region_is_left_out_if_some_of_its_nodes_answer_or_if_no_node_anywhere_does
 fn sectors_with_data_make_way_as_soon_as_a_node_of_them_all_is_out_of_reach() {
     let mut world = World::with_a_lone_node(64);
     let content = Content::Piece(Profile::rig().segment_bytes());
-    let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: true };
+    let upload = Upload { tenant: LAB.into(), content, is_bulk: true };
     (0..40).for_each(|_| _ = world.planner.add(upload.clone(), world.now));
     world.wait(seconds(5));
     for (lane, kept) in Vec::from_iter(world.lanes.extract_if(.., |_, kept| *kept > 0)) {

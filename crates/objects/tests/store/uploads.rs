@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use archive::planner::MAX_WAIT_FOR_PADS;
 use catalogue::{Catalogue, Site, fixtures};
 use metadata::charges::{Month, Period};
 use metadata::encryption::CustomerKey;
@@ -65,7 +64,7 @@ async fn the_completion_of_a_small_upload_waits_for_pads() {
         let upload = begin(store).await;
         send(store, (upload, 1), b"some bytes").await;
         let (outcome, ()) = tokio::join!(complete(store, upload), async {
-            tokio::time::sleep(MAX_WAIT_FOR_PADS + Duration::from_secs(2)).await;
+            tokio::time::sleep(Duration::from_secs(4)).await;
             standin.change(|world| world.free_pads = free_pads);
         });
         outcome.unwrap();
