@@ -100,7 +100,7 @@ impl Archive {
     ) -> Self {
         let profile = &network.genesis().profile;
         let segment_bytes = profile.segment_bytes();
-        let default_bytes = (DEFAULT_QUEUE_SEGMENTS * segment_bytes).clamp(64 << 20, 1 << 30);
+        let default_bytes = (DEFAULT_QUEUE_SEGMENTS * segment_bytes).clamp(64 << 20, 2 << 30);
         let queue_bytes =
             queue_bytes.unwrap_or(default_bytes).max(MIN_QUEUE_SEGMENTS * segment_bytes);
         let keys = Arc::new(Keys::new(network.key(), network.genesis().key));

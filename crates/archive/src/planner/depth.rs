@@ -6,11 +6,14 @@
 
 use std::time::Duration;
 
-/// It starts with this many, and has fewer only while a link is too slow for them.
+/// It has fewer only while a link is too slow for them.
 const MIN_BATCHES: usize = 4;
 /// The most that may be in flight, for each second of a batch's good time. More short ones would
 /// only form a queue, in which other tenants' files would wait.
 const MAX_BATCHES_PER_S: f64 = 20.0;
+/// It starts with one part in this many of that. Each doubling takes a batch's time, so a file of a few
+/// gigabytes would otherwise be over before the window had grown.
+const FIRST_PARTS: usize = 5;
 /// A batch is in good time if it takes this long, and its bytes at [`TARGET_RATE`].
 const TARGET_DELAY: Duration = Duration::from_secs(1);
 /// In bytes a second.
@@ -26,7 +29,11 @@ pub(super) struct Depth {
 impl Depth {
     pub(super) fn new(segment_bytes: usize) -> Self {
         let target = TARGET_DELAY + Duration::from_secs_f64(segment_bytes as f64 / TARGET_RATE);
-        Self { batches: MIN_BATCHES, target, quickest: Duration::MAX }
+        Self {
+            batches: MIN_BATCHES.max(most_batches(target) / FIRST_PARTS),
+            target,
+            quickest: Duration::MAX,
+        }
     }
 
     pub(super) fn batches(&self) -> usize {
@@ -50,8 +57,11 @@ impl Depth {
         if took > self.target.max(self.quickest * 2) {
             self.batches -= usize::from(self.batches > MIN_BATCHES);
         } else if 2 * in_flight >= self.batches {
-            let most = (self.target.as_secs_f64() * MAX_BATCHES_PER_S) as usize;
-            self.batches = most.min(self.batches + 1);
+            self.batches = most_batches(self.target).min(self.batches + 1);
         }
     }
+}
+
+fn most_batches(target: Duration) -> usize {
+    (target.as_secs_f64() * MAX_BATCHES_PER_S) as usize
 }

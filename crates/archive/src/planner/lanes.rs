@@ -211,7 +211,13 @@ impl Sectors {
         };
         *lane = match is_last {
             true => Lane::Closing { is_frozen: false },
-            false => Lane::Filling { class: need.class, is_reserve, batches: to.index + 1, next_page, expires },
+            false => Lane::Filling {
+                class: need.class,
+                is_reserve,
+                batches: to.index + 1,
+                next_page,
+                expires,
+            },
         };
         is_last
     }

@@ -89,8 +89,7 @@ impl Queue {
 
     /// Takes uploads in turn until there are `enough_bytes` of them, or no more fit in `room_bytes`.
     pub(super) fn take(&mut self, among: &Tenants, room_bytes: usize, enough_bytes: usize) -> Load {
-        let mut load =
-            Load { slices: Vec::new(), used_bytes: 0, since: Duration::MAX };
+        let mut load = Load { slices: Vec::new(), used_bytes: 0, since: Duration::MAX };
         while load.used_bytes < enough_bytes
             && let Some(tenant) = self.next(among, room_bytes - load.used_bytes)
         {
