@@ -20,6 +20,9 @@ use super::sectors::{Sector, Sectors};
 const SPARE_LANES: usize = 2;
 /// It keeps up to this many while one node is in all of them.
 const MAX_IDLE_LANES: usize = 4;
+/// For so long after a batch of medium files, large files leave so many more unused lanes to the next.
+const MEDIUM_MEMORY: Duration = Duration::from_secs(1);
+const MEDIUM_LANES: usize = 3;
 /// While nothing waits, only the first spare lane may take one of a node's last few pads.
 const FEW_PADS: u32 = 3;
 /// An unused lane pins three pads, so a surplus one is given back after this long.
@@ -139,9 +142,13 @@ impl Sectors {
         now: Duration,
     ) -> Option<Destination> {
         // Long batches leave the last unused lane to small files, if another is on its way.
-        let may_start = need.pads == Pads::Any
-            || self.up(now).filter(|it| matches!(it.lane, Lane::Unused { .. })).count() > 1
-            || !self.up(now).any(|it| matches!(it.lane, Lane::Opening { .. }));
+        let unused = self.up(now).filter(|it| matches!(it.lane, Lane::Unused { .. })).count();
+        let is_coming = self.up(now).any(|it| matches!(it.lane, Lane::Opening { .. }));
+        let yields_to_medium = matches!(need.class, Class::Bulk | Class::Full)
+            && now < self.medium_until
+            && unused <= 1 + MEDIUM_LANES
+            && (is_coming || self.opening > 0);
+        let may_start = need.pads == Pads::Any || (!yields_to_medium && (unused > 1 || !is_coming));
         // More lanes beside those that are held up only save time, which is not worth the last pads.
         let is_filling = |it: &&Sector| {
             matches!(it.lane, Lane::Filling { class, next_page, .. }
@@ -200,6 +207,9 @@ impl Sectors {
             to.nodes.iter().for_each(|node| self.nodes.note_load(node.key, now));
         } else if to.index >= STEADY_BATCHES {
             self.steady_until = now + self.profile.window();
+        }
+        if need.class == Class::Medium {
+            self.medium_until = now + MEDIUM_MEMORY;
         }
         if to.index == 0 {
             self.first_batches.begun(now);
@@ -287,7 +297,8 @@ impl Sectors {
     pub(super) fn begin_lane(&mut self, waiting: usize, now: Duration) -> Option<Command> {
         let spares = self.up(now).filter(|it| it.lane.is_spare());
         let (spares, avoided): (Vec<_>, Vec<_>) = spares.partition(|it| self.is_sound(it, now));
-        let is_short = spares.len() < SPARE_LANES + self.busy().max(waiting);
+        let for_medium = if now < self.medium_until && waiting > 0 { MEDIUM_LANES } else { 0 };
+        let is_short = spares.len() < SPARE_LANES + for_medium + self.busy().max(waiting);
         let opening = self.open.values().filter(|it| matches!(it.lane, Lane::Opening { .. }));
         let vital_regions = self.vital_regions(Lane::is_spare, now);
         let has_enough = !is_short && spares.len() >= MAX_IDLE_LANES;

@@ -38,7 +38,7 @@ pub(super) struct Sectors {
     pub(super) redraws: Redraws,
     pub(super) open: BTreeMap<SectorId, Sector>,
     pub(super) first_batches: Backoff,
-    opening: usize,
+    pub(super) opening: usize,
     /// `None` until the gateway may open sectors.
     next_opening: Option<Duration>,
     too_few_nodes: bool,
@@ -46,6 +46,8 @@ pub(super) struct Sectors {
     stuck_since: Option<Duration>,
     /// Until when small files are taken to keep coming.
     pub(super) steady_until: Duration,
+    /// The same for medium files.
+    pub(super) medium_until: Duration,
     pub(super) balance: Option<Credits>,
     pub(super) current_seal: seal::Params,
     pub(super) profile: Profile,
@@ -88,6 +90,7 @@ impl Sectors {
             too_few_nodes: false,
             stuck_since: None,
             steady_until: Duration::ZERO,
+            medium_until: Duration::ZERO,
             balance: None,
             current_seal: profile.seal,
             profile: profile.clone(),
