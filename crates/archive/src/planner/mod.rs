@@ -67,8 +67,6 @@ const MAX_SHARED_BATCHES: usize = 256;
 /// How much of one class may be on the way to nodes in shared batches. It covers 400 MB/s to nodes
 /// that sign in 0.3 s. More would only queue for the link.
 const MAX_UNMASKED_BYTES: usize = 128 << 20;
-/// The same for the parts of large files, whose backlog batches take the rest.
-const MAX_UNMASKED_BULK_BYTES: usize = 32 << 20;
 /// How often timeouts are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -383,6 +381,9 @@ impl Planner {
             Source::Backlog(_) if self.flights.backlogs() >= self.flights.backlog_limit() => {
                 return Offer::NothingDue;
             }
+            Source::Backlog(Class::Bulk) if !self.is_saturated(Class::Bulk) => {
+                return Offer::NothingDue;
+            }
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
             _ if !self.is_due(source, now) => return Offer::NothingDue,
             Source::Shared(Class::Small) | Source::Light => (least_bytes + FOOTER_BYTES, Pads::Any),
@@ -431,13 +432,10 @@ impl Planner {
 
     fn is_due(&mut self, source: Source, now: Duration) -> bool {
         let (queue, class) = source.classes();
-        let ((batches, unmasked_bytes), batch_bytes) =
-            (self.flights.shared(class), self.batch_bytes(class));
-        let most_bytes =
-            if class == Class::Bulk { MAX_UNMASKED_BULK_BYTES } else { MAX_UNMASKED_BYTES };
+        let (batches, batch_bytes) = (self.flights.shared(class).0, self.batch_bytes(class));
         let is_long_enough = self.queues[queue as usize].waiting_bytes() >= batch_bytes;
         let most_batches = MAX_SHARED_BATCHES / if is_long_enough { 1 } else { 4 };
-        if batches >= most_batches || unmasked_bytes >= most_bytes {
+        if batches >= most_batches || self.is_saturated(class) {
             return false;
         }
         let interval = MIN_INTERVAL.max(self.flights.typical(class) / SHORT_BATCHES_IN_FLIGHT);
@@ -449,12 +447,22 @@ impl Planner {
         is_due
     }
 
+    /// Whether a class has as many bytes on their way in shared batches as it may. For parts that
+    /// follows the window of backlog batches, which a slow link narrows.
+    fn is_saturated(&self, class: Class) -> bool {
+        let most_bytes = match class {
+            Class::Bulk => self.flights.backlog_limit() * self.segment_bytes / 2,
+            _ => MAX_UNMASKED_BYTES,
+        };
+        self.flights.shared(class).1 >= most_bytes.min(MAX_UNMASKED_BYTES)
+    }
+
     /// The size at which a shared batch is long enough.
     fn batch_bytes(&self, class: Class) -> usize {
         self.segment_bytes.min(match class {
             Class::Small => SMALL_BYTES,
-            Class::Medium => MEDIUM_BATCH_BYTES,
-            Class::Bulk | Class::Full => self.segment_bytes,
+            Class::Medium | Class::Bulk => MEDIUM_BATCH_BYTES,
+            Class::Full => self.segment_bytes,
         })
     }
 

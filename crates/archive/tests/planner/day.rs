@@ -1,5 +1,6 @@
 //! A real day with its surge, and floods of small files, on sixteen nodes whose seal is no limit.
 
+use super::files::IN_PARTS;
 use super::*;
 
 const SURGE: Range<u64> = 24..36;
@@ -26,15 +27,15 @@ fn a_real_day(seed: u64) -> Vec<File> {
     files
 }
 
-/// The p99 of the files of these sizes, once the gateway has had five seconds to open lanes.
-fn p99_of(run: &Run, sizes: Range<usize>) -> Duration {
+/// A percentile of the files of these sizes, once the gateway has had five seconds to open lanes.
+fn percentile(run: &Run, sizes: Range<usize>, rank: usize) -> Duration {
     let files = run.files.iter().filter(|it| it.file.arrives > START * 2);
     let files = files.filter(|it| sizes.contains(&it.file.size_bytes));
     let mut times = Vec::from_iter(files.map(|it| it.outcome.unwrap().1));
     times.sort_unstable();
-    let [p50, p99] = [50, 99].map(|rank| times[(times.len() - 1) * rank / 100]);
-    println!("{sizes:?}: p50 {p50:.2?}, p99 {p99:.2?}");
-    p99
+    let [median, time] = [50, rank].map(|rank| times[(times.len() - 1) * rank / 100]);
+    println!("{sizes:?}: p50 {median:.2?}, p{rank} {time:.2?}");
+    time
 }
 
 #[test]
@@ -44,11 +45,30 @@ fn a_surge_holds_up_neither_small_files_nor_medium_ones() {
         run.p99(LAB);
         println!("{} sectors, {} unfilled", run.network.sectors(), run.network.most_unfilled);
         assert!(run.disk_ratio() <= 3.5);
-        p99_of(&run, 0..usize::MAX);
-        [p99_of(&run, 0..1 << 20), p99_of(&run, 1 << 20..8 << 20)]
+        percentile(&run, 0..usize::MAX, 99);
+        [percentile(&run, 0..1 << 20, 99), percentile(&run, 1 << 20..8 << 20, 99)]
     });
     let worst = worst.fold([Duration::ZERO; 2], |a, b| [a[0].max(b[0]), a[1].max(b[1])]);
     assert!(worst[0] <= ms(580) && worst[1] <= ms(850), "{worst:?}");
+}
+
+#[test]
+fn the_parts_of_a_day_s_files_leave_at_once_and_side_by_side() {
+    let worst = (1..4).map(|seed| {
+        let load = a_real_day(seed).into_iter().map(|file| File { tenant: IN_PARTS, ..file });
+        let run = Run::of(sixteen_nodes(), seed, &[], load.collect());
+        run.p99(IN_PARTS);
+        assert!(run.disk_ratio() <= 3.5);
+        percentile(&run, 8 << 20..32 << 20, 50)
+    });
+    assert!(worst.max() <= Some(ms(700)));
+}
+
+#[test]
+fn a_large_file_in_parts_fills_its_segments_at_speed() {
+    let file = File { tenant: IN_PARTS, size_bytes: 2_000_000_000, arrives: START };
+    let run = Run::of(sixteen_nodes(), 1, &[], vec![file]);
+    assert!(run.p99(IN_PARTS) <= seconds(6) && run.disk_ratio() <= 3.3);
 }
 
 #[test]

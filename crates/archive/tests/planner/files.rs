@@ -9,6 +9,9 @@ use archive::planner::{
 };
 use proof::{CHUNK_BYTES, PAGE_BYTES};
 
+/// This tenant sends its files in parts, as the AWS CLI does.
+pub(crate) const IN_PARTS: &str = "in parts";
+const PART_BYTES: usize = 8 << 20;
 const RECORD_BYTES: usize = 400;
 const FOOTER_BYTES: usize = 32;
 
@@ -81,11 +84,12 @@ impl Files {
             self.answered.push(self.all.len() - 1);
             return;
         }
-        let starts = (0..size_bytes).step_by(self.segment_bytes);
-        let pieces = starts.map(|start| Content::Piece(self.segment_bytes.min(size_bytes - start)));
+        let step = if tenant == IN_PARTS { PART_BYTES } else { self.segment_bytes };
+        let starts = (0..size_bytes).step_by(step);
+        let pieces = starts.map(|start| Content::Piece(step.min(size_bytes - start)));
         let mut follows = None;
         for content in pieces.chain([Content::Record(RECORD_BYTES)]) {
-            let is_bulk = size_bytes >= self.segment_bytes;
+            let is_bulk = size_bytes >= step;
             let upload = Upload { tenant: tenant.into(), content, is_bulk };
             let id = planner.add(upload, arrives);
             let (Content::Piece(left_bytes) | Content::Record(left_bytes)) = content;
