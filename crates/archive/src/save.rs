@@ -33,12 +33,7 @@ impl Draft {
                 Some(PieceRef { status, position: 0, first_chunk, size_bytes })
             });
             let pieces = pieces.collect::<Option<_>>()?;
-            Some(Self {
-                key: part.key,
-                checksum: part.checksum,
-                pieces,
-                end: None,
-            })
+            Some(Self { key: part.key, checksum: part.checksum, pieces, end: None })
         };
         receipt.claim.entry.parts().iter().map(&mut draft).collect()
     }
