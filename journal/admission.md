@@ -33,5 +33,8 @@ These figures are from admission and the planner together on virtual time: 16 no
 | forget a shortage of pads after 0.1 s, and not 2 s | We expected shorter waits, and the p50 rose to 3 to 4 s. Each freed pad opened the wide window |
 | refuse whatever has waited 5 s | Not built. Three tries of the AWS CLI would end within a short outage |
 
+**A wrong guess.** The first version took only a shortage of pads for a sign of overload, and gave any other wait ten seconds, in case it was an outage. A real network that shared twelve cores ran out of cores first.
+Offered 170 MB/s, it saved about 50, with a median receipt of 18 s. Bodies also took over a second to read, and so stopped counting towards their windows. Now receipts that keep coming rule out an outage, and a body counts for five seconds.
+
 **The cost.** A put that is in is never shed, so where pads come back in lumps it waits for the next lump. On a network whose pads all return every 12 s, small files of a flood waited up to 9 s, where shedding had bounded that at 2 s. Only those beyond 256 open could be shed, though.
 A client that gives up while it is in line has sent nothing that its retry could join. The first 16 never wait there, which covers the AWS CLI.

@@ -151,7 +151,10 @@ fn an_overload_that_leaves_pads_to_spare_is_refused_too() {
     let mut gateway = Gateway::new();
     gateway.run(60, 100.0, false, |_, _| 3);
     let is_prompt = |it: &(_, _)| it.0 <= MAX_WAIT_FOR_REFUSAL && it.1 == Reason::Receipts;
-    assert!(gateway.refused.iter().all(is_prompt) && gateway.open.len() < 300);
+    assert!(gateway.refused.iter().all(is_prompt) && gateway.saved.len() >= 5900);
+    let Gateway { saved, .. } = &gateway;
+    assert!(saved.iter().all(|took| *took <= seconds(8)), "{:?}", saved.iter().max());
+    assert!(saved.last() <= Some(&Duration::from_millis(2200)));
 }
 
 #[test]
@@ -190,7 +193,7 @@ fn bodies_that_stall_fill_no_window_and_a_client_that_gives_up_leaves_the_line()
         Vec::from_iter((0..30).map(|it| admission.add_put(put(HEAVY, it, 1 << 30), STEP)));
     assert_eq!(admission.poll(STEP).len(), 16);
     admission.leave(tickets[29], false, STEP);
-    assert_eq!(admission.poll(seconds(2)).len(), 13);
+    assert_eq!(admission.poll(seconds(6)).len(), 13);
     assert!(!admission.is_crowded());
 }
 

@@ -5,8 +5,9 @@
 //! [planner](crate::planner) it does no I/O, and time is an argument.
 //!
 //! - Each sender has a *window* of bytes that may be inside, from admission to receipt. Beyond that its
-//!   puts wait in a line. The window is wide, unless the nodes are short of pads. Then they have all
-//!   the work that they can take, and it shrinks to what the sender has lately had saved.
+//!   puts wait in a line. The window is wide, unless the nodes are short of pads or the sender is
+//!   overloading them. Then they have all the work that they can take, and it shrinks to what the sender
+//!   has lately had saved.
 //! - Waiting slows a client that keeps a fixed number of puts open, and a burst comes to an end. So
 //!   only a sender whose line goes on growing is *overloading* the network. Its puts are then let in
 //!   at once or refused at once.
@@ -45,10 +46,10 @@ const MAX_COUNTED_BYTES: u64 = 32 << 20;
 /// window that is the limit grows.
 const WINDOW_TIME: Duration = Duration::from_secs(2);
 /// A body that takes longer to arrive counts only once it is whole, so slow clients fill no window.
-const BODY_TIME: Duration = Duration::from_secs(1);
-/// How long the first in a growing line may wait while the nodes seal what its sender gave them.
-const PATIENCE_FOR_PADS: Duration = Duration::from_secs(3);
-/// Any other cause may be an outage that will pass.
+const BODY_TIME: Duration = Duration::from_secs(5);
+/// How long the first in a growing line may wait while the network is at work on its sender's puts.
+const PATIENCE_AT_WORK: Duration = Duration::from_secs(3);
+/// Otherwise the cause may be an outage that will pass.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Pads come back in lumps, which may be this far apart.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -156,6 +157,8 @@ struct Line {
     /// As of the last receipt, fading over [`WINDOW_TIME`].
     saved_bytes: f64,
     saved_at: Option<Duration>,
+    /// Since when its receipts have come with no gap as long as [`WINDOW_TIME`].
+    flowing_since: Duration,
     growth: Growth,
     overloading_until: Duration,
     /// The names that were last refused.
@@ -281,6 +284,9 @@ impl Admission {
         }
         if is_saved {
             line.saved_bytes = line.lately_saved_bytes(now) + put.counted_bytes as f64;
+            if !line.has_saved_within(WINDOW_TIME, now) {
+                line.flowing_since = now;
+            }
             line.saved_at = Some(now);
         }
     }
@@ -325,9 +331,11 @@ impl Admission {
             // No window is more than is left for the others, so a newcomer always finds room.
             kind => {
                 let left_bytes = self.room_bytes.saturating_sub(self.inside_bytes[kind as usize]);
-                let least_bytes = if is_sealing { FEW_BYTES } else { FEW_BYTES.max(left_bytes) };
+                let is_overloading = now < line.overloading_until;
+                let least_bytes =
+                    FEW_BYTES.max(if is_sealing || is_overloading { 0 } else { left_bytes });
                 let window_bytes = least_bytes.max(line.lately_saved_bytes(now) as u64);
-                let has_few = line.inside < FEW_PUTS && now >= line.overloading_until;
+                let has_few = line.inside < FEW_PUTS && !(is_sealing && is_overloading);
                 !has_few && line.inside_bytes >= window_bytes
             }
         };
@@ -373,10 +381,8 @@ impl Admission {
             line.growth = Growth::from(line.open);
         }
         let is_growing = line.growth.goes_on(line.open, now);
-        let has_used_the_pads = line.saved_at.is_some_and(|at| now < at + MEMORY);
-        let patience =
-            if reason == Reason::Pads && has_used_the_pads { PATIENCE_FOR_PADS } else { PATIENCE };
-        let has_waited = |first: &Ticket| self.open[first].arrived + patience <= now;
+        let has_waited =
+            |first: &Ticket| line.has_waited_long(self.open[first].arrived, reason, now);
         let begins_to_overload = is_growing && line.waiting.first().is_some_and(has_waited);
         self.queue(ticket, sender, reason);
         if begins_to_overload {
@@ -478,6 +484,19 @@ impl Admission {
 }
 
 impl Line {
+    /// Whether a put that `arrived` then has waited longer than an outage can explain.
+    fn has_waited_long(&self, arrived: Duration, reason: Reason, now: Duration) -> bool {
+        let at_work_since = match reason {
+            Reason::Pads => self.has_saved_within(MEMORY, now).then_some(arrived),
+            _ => self.has_saved_within(WINDOW_TIME, now).then_some(arrived.max(self.flowing_since)),
+        };
+        arrived + PATIENCE <= now || at_work_since.is_some_and(|at| at + PATIENCE_AT_WORK <= now)
+    }
+
+    fn has_saved_within(&self, time: Duration, now: Duration) -> bool {
+        self.saved_at.is_some_and(|at| now < at + time)
+    }
+
     fn lately_saved_bytes(&self, now: Duration) -> f64 {
         let age = now.saturating_sub(self.saved_at.unwrap_or(now));
         self.saved_bytes * (-age.div_duration_f64(WINDOW_TIME)).exp()
