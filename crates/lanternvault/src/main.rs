@@ -3,6 +3,7 @@
 mod calibrate;
 mod devnet;
 mod ledger;
+mod memory;
 mod roles;
 mod setup;
 
@@ -215,6 +216,9 @@ fn main() -> ExitCode {
             mimalloc::sys::mi_option_arena_purge_immediate_size,
             PURGED_AT_ONCE_KIB,
         );
+    }
+    if matches!(command, Command::Gateway(_)) {
+        memory::give_back_when_idle(&mut runtime);
     }
     let outcome = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run(Output::new(json)));
