@@ -15,7 +15,11 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn the_first_seeds_keep_every_promise_while_links_to_the_nodes_come_and_go() {
     let mut reached = std::collections::BTreeSet::new();
-    for seed in 0..60 {
+    for seed in 0..300 {
+        // About one seed in thirty loses pay, so the first sixty may well have none that does.
+        if seed >= 60 && reached.contains("pay lost to an outage") {
+            break;
+        }
         let outcome = sim::run_with_flapping(seed);
         assert_eq!(outcome.broken, None, "seed {seed}");
         reached.extend(outcome.reached);
