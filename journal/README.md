@@ -29,7 +29,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 - [Unsealed copies](unsealed-copies.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
-[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
+[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [a request's time outside the archive](outside-the-archive.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md) ·
 [one schema and one migration](catalogue-schema.md) · [its crates and parts](gateway-crates.md) · [differences from S3](differences-from-s3.md)
 [uploads that share statements](grouped-writes.md) · [the lease beside the work](lease-beside-the-work.md)
