@@ -13,6 +13,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
 [pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md) · [sampling masked copies](sampled-masked-copies.md) · [lanes on the node](lanes-on-the-node.md)
 - [The storm with data roots and lanes](storm-with-lanes.md)
+- [A lean verifier](a-lean-verifier.md)
 
 **The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
