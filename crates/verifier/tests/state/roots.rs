@@ -152,8 +152,12 @@ async fn a_file_whose_index_hides_a_page_is_not_taken_for_whole() {
     let Saved { folder, store, .. } = Saved::new(&genesis);
     drop(store);
     let whole = fs::read(folder.path().join(FILE)).unwrap();
-    // The keys in the root of the index, which is the file's third page.
-    for place in 3 * 8192 - 24..3 * 8192 {
+    // The root of the index is the file's third page. Every search for the last page passes its last key.
+    let root = 2 * 8192;
+    let field =
+        |at: usize| usize::from(u16::from_be_bytes([whole[root + at], whole[root + at + 1]]));
+    let last_key = root + field(12 + 2 * (field(3) - 1));
+    for place in last_key + 4..last_key + 12 {
         let (folder, mut damaged) = (tempdir().unwrap(), whole.clone());
         damaged[place] = 0x7f;
         fs::write(folder.path().join(FILE), damaged).unwrap();
