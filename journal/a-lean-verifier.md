@@ -70,7 +70,10 @@ A lock certificate was checked when a node showed it and again in its block, a v
 the last 65,536 or more signatures that they found genuine, each with its whole statement and author. That replaced the set that lasted for one block.
 New certificates [share a pairing check](../crates/verifier/src/certificates.rs) under random weights. In an earlier benchmark one took 0.89 ms, and each of sixteen 0.21. The thread rests for 5 ms after each group, so an idle verifier adds no wait. A thread decodes the network's key once, which saves 0.07 ms a check.
 
-BATCHES
+    cargo xtask storm --nodes 300 --replicas 100 --slots 9000 --cheaters 0 --real-nodes 3 --accounts 1000 --appends 200 --sample 21
+
+**The target of 2 ms a batch is missed.** With development builds on 12 cores, one run each, a verifier took 1.17 cores before and 1.05 after, and 0.14 with no batches. So a batch went from **5.1 ms to 4.6**. The changes were not measured apart, or in a release build, or at 833 batches a second.
+At this rate groups are of one or two, and each lane has four batches for each certificate in a block, so both changes should gain more at the peak. The certificates now take 14% of the samples, and the serving and blocking threads 78%. The calls and their wake-ups are the next bottleneck.
 
 An earlier prototype also took a node's TLS connection in place of its signature on a commitment, and made every certificate wait 20 ms. We took neither.
 If a group has a forgery, each of its callers checks its own certificate on another thread. So a liar can undo the gain, but cannot make one thread check them all.
