@@ -21,15 +21,17 @@ No timer refuses anything, so a client with a fixed number of uploads only waits
 
 These figures are from admission and the planner together on virtual time: 16 nodes across regions that seal 50 MB/s, offered three times that for 90 s. A light tenant sends five small files a second and a few of 1 to 4 MiB, with a calm p99 of 0.34 s.
 
-| the heavy tenant's files | saved in the last minute, of the capacity | its receipts: p50, longest | longest wait for a refusal | the light tenant's p99 |
+| the heavy tenant's files | saved until the last seal, of the capacity | its receipts: p50, longest | longest wait for a refusal | the light tenant's p99 |
 |---|---|---|---|---|
-| 0.3 to 0.9 MB | 98% | 1.3 s, 6.9 s | 4.5 s | 0.35 s |
-| 1 to 4 MiB | 96% | 1.8 s, 7.3 s | 3.0 s | 0.34 s |
-| 10 to 40 MiB | 109%, from the stock of pads | 6.0 s, 11 s | 4.0 s | 0.34 s |
+| 0.3 to 0.9 MB | 94% | 1.6 s, 5.5 s | 3.0 s | 0.35 s |
+| 1 to 4 MiB | 93% | 1.7 s, 6.4 s | 3.0 s | 0.35 s |
+| 10 to 40 MiB | 94% | 1.6 s, 9.9 s | 4.4 s | 0.33 s |
+
+The options below were tried on an earlier version, and measured by what was let in during the last minute. The stock of pads moved that figure between 89 and 109%, so it was replaced.
 
 | option | result |
 |---|---|
-| a window of one second's savings for an overloading sender, and not two | Its p50 halves, and 94 to 97% is saved. That is too near the target for a network whose receipts take a second under load |
+| a window of one second's savings for an overloading sender, and not two | Its p50 halves, and 94 to 97% is saved. That seemed too near the target for a network whose receipts take a second under load |
 | forget a shortage of pads after 0.1 s, and not 2 s | We expected shorter waits, and the p50 rose to 3 to 4 s. Each freed pad opened the wide window |
 | refuse whatever has waited 5 s | Not built. Three tries of the AWS CLI would end within a short outage |
 
@@ -37,4 +39,8 @@ These figures are from admission and the planner together on virtual time: 16 no
 Offered 170 MB/s, it saved about 50, with a median receipt of 18 s. Bodies also took over a second to read, and so stopped counting towards their windows. Now receipts that keep coming rule out an outage, and a body counts for five seconds.
 
 **The cost.** A put that is in is never shed, so where pads come back in lumps it waits for the next lump. On a network whose pads all return every 12 s, small files of a flood waited up to 9 s, where shedding had bounded that at 2 s. Only those beyond 256 open could be shed, though.
+A light tenant's files of 1 to 16 MiB may now take the reserve of pads, as its small ones could. Its larger files still wait their turn.
 A client that gives up while it is in line has sent nothing that its retry could join. The first 16 never wait there, which covers the AWS CLI.
+
+**Memory.** After that real overload the gateway kept 2.5 GB while idle. Asked in a debugger, the allocator returned 0.7 GB from one thread and 1.1 GB from all, so the gateway now asks by itself.
+Of the 1.4 GB that stayed, up to 0.5 GB was the cache of the files that had been read back. The rest was not explained. The allocator returns only whole huge pages, which may account for it.
