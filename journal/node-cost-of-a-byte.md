@@ -62,6 +62,9 @@ About a sixth of that was new pads. The aims outside the seal were 25 and 15, an
 | Unmasking checks the pad only if the batch's hash is wrong. | It saves one of a node's 15 passes of BLAKE3, by the code. It was not timed. |
 | A full batch is sealed, and a stored segment served, in the memory that it was read into. | It saves four buffers of a segment for each replica, by the code. It was not timed. |
 
+**All four together changed the totals by less than the noise.** In one more run, nodes took 127 CPU seconds a GB and verifiers 42, and it saved 2.57 GB against 2.56.
+At nodes BLAKE3 fell from 6.8% to 5.7%, and clearing pages from 5.5% to 2.5%. A batch of seals had 13 segments on average, with those of the first pads and of the end of the load.
+
 On a disk, with no pads being made, nodes wrote 6.98 bytes for each of 0.45 GB, partly filled segments included. So a lane no longer writes a spare pad.
 
 Decoding now prefetches four parents and not three. These are the medians of seven decodes in turn, in ms, on one shared core of a busy Zen 5.
