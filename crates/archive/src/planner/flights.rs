@@ -16,6 +16,7 @@ use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure};
 use super::nodes::{Offence, Pads};
 use super::sectors::Sectors;
 use super::storing::Storing;
+use super::timing::Timing;
 use super::transfer::{Delivery, Transfer};
 use crate::{Holdup, SaveError};
 
@@ -35,7 +36,6 @@ const LATE_FACTOR: u32 = 3;
 const MASK_SLACK: Duration = Duration::from_millis(200);
 /// In bytes a second. A slower step is taken for a stall unless [others are slow too](super::transfer).
 const SLOW_RATE: f64 = 4e6;
-const FIRST_GUESS: Duration = Duration::from_millis(200);
 /// A node that has taken bytes this lately is still being sent its batch. TCP may pause for as long
 /// on a full link.
 const MOVING: Duration = Duration::from_secs(3);
@@ -137,12 +137,6 @@ struct Masking {
     is_late: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Timing {
-    mask: Duration,
-    whole: Duration,
-}
-
 /// What a step changes besides the batches.
 pub(super) struct Context<'a> {
     pub(super) sectors: &'a mut Sectors,
@@ -157,7 +151,7 @@ impl Flights {
             batches: BTreeMap::new(),
             attempts: BTreeMap::new(),
             next_attempt: 0,
-            timings: [Timing { mask: FIRST_GUESS, whole: FIRST_GUESS }; 3],
+            timings: [Timing::new(); 3],
             depth: Depth::new(profile.segment_bytes()),
             delivery: Delivery::default(),
             watched_at: Duration::ZERO,
@@ -175,7 +169,7 @@ impl Flights {
 
     /// How long a shared batch of this class typically takes, from sending to its certificate.
     pub(super) fn typical(&self, class: Class) -> Duration {
-        self.timings[timing_index(class, false)].whole
+        self.timings[timing_index(class, false)].whole.typical
     }
 
     /// How many shared batches of a class are on their way, and how many of their bytes are not yet
@@ -298,9 +292,13 @@ impl Flights {
             ..
         } in self.attempts.values_mut()
         {
+            let timing = self.timings[shape.timing_index()];
             let is_overdue = matches!(phase, Phase::Certifying(_))
-                && *began + self.timings[shape.timing_index()].whole * 2 + RELAY_SLACK <= cx.now;
-            let lags = |key| is_overdue && cx.sectors.nodes.laggards.contains(key);
+                && *began + timing.whole.unusual().max(timing.hedge_after(Duration::ZERO))
+                    <= cx.now;
+            let nodes = &cx.sectors.nodes;
+            let is_suspect = |key| nodes.laggards.contains(key) || nodes.is_quiet(key, cx.now);
+            let lags = |key| is_overdue && is_suspect(key);
             *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key) || lags(&it.key))
                 || storing.as_ref().is_some_and(|it| it.is_late(cx.now));
             match phase {
@@ -328,7 +326,7 @@ impl Flights {
                             );
                         }
                         // No relayed batch would ever bring this down.
-                        let typical = &mut self.timings[0].whole;
+                        let typical = &mut self.timings[0].whole.typical;
                         *typical = self.timely_relay.saturating_sub(RELAY_SLACK).min(*typical);
                     }
                 }
@@ -338,35 +336,31 @@ impl Flights {
                 Phase::Masking(masking) => {
                     let batch = self.batches.get(batch);
                     // It grows with each failure, so that a network that is only slow gets there.
-                    let slack = (MASK_SLACK + shape.slow_transfer())
-                        * (1 + batch.map_or(0, |it| it.history.failures));
-                    let typical = self.timings[shape.timing_index()].mask;
-                    let allowed = match masking.transfer.first_signed_in {
+                    let tries = 1 + batch.map_or(0, |it| it.history.failures);
+                    let slack = (MASK_SLACK + shape.slow_transfer()) * tries;
+                    let (typical, quickest) =
+                        (timing.mask.typical, masking.transfer.first_signed_in);
+                    let allowed = match quickest {
                         Some(quickest) => typical.max(quickest) * LATE_FACTOR + slack,
                         None => (typical * LATE_FACTOR + slack) * (1 << self.backoff),
                     };
+                    let allowed = allowed + masking.transfer.time_in_buffers(Duration::ZERO);
                     let mut seats = masking.seats_behind(allowed, cx.now);
-                    // A short batch cannot be what holds up a probe, so the two together show a failure sooner.
-                    if let Some(quickest) = masking.transfer.first_signed_in
-                        && seats.is_empty()
-                        && shape.slow_transfer() < RELAY_SLACK
-                        && masking.first_since + typical.max(quickest) * 2 + slack <= cx.now
-                    {
-                        let is_silent = |seat: &usize| {
-                            cx.sectors.nodes.any_is_overdue(&to.nodes[*seat..=*seat], cx.now)
-                        };
-                        seats.extend(
-                            (0..REPLICAS)
-                                .filter(|seat| !masking.has_signed[*seat])
-                                .filter(is_silent),
-                        );
+                    let has_stalled = !seats.is_empty();
+                    // A second copy costs less than a frozen lane, so it takes less evidence.
+                    if let Some(quickest) = quickest.filter(|_| !has_stalled) {
+                        let allowed = timing.hedge_after(quickest) * tries
+                            + masking.transfer.time_in_buffers(timing.least_mask * 3 / 2);
+                        seats = masking.seats_behind(allowed, cx.now);
+                        // A long batch's time varies more, and its second copy is dear.
+                        seats.retain(|seat| shape.is_short() || is_suspect(&to.nodes[*seat].key));
                     }
                     if !seats.is_empty() && !std::mem::replace(&mut masking.is_late, true) {
                         self.backoff =
                             MAX_BACKOFF.min(self.backoff + u32::from(seats.len() == REPLICAS));
                         cx.blame(to, seats, Offence::Delay, "a node is late to mask a batch");
                     }
-                    if masking.is_late && batch.is_none() {
+                    if has_stalled && batch.is_none() {
                         let seats = (0..REPLICAS).filter(|seat| !masking.has_signed[*seat]);
                         cx.blame(to, seats, Offence::Stall, "another lane has saved its batch");
                         failed.insert(to.lane);
@@ -403,7 +397,6 @@ impl Flights {
             return BTreeSet::new();
         }
         for Attempt { shape, to, phase, .. } in self.attempts.values() {
-            let is_short = shape.need.class == Class::Small && !shape.is_backlog;
             for (seat, Peer { key, .. }) in to.nodes.iter().enumerate() {
                 let delay = match phase {
                     Phase::Masking(it)
@@ -411,7 +404,7 @@ impl Flights {
                     {
                         Duration::MAX
                     }
-                    _ if is_short => Duration::ZERO,
+                    _ if shape.is_short() => Duration::ZERO,
                     _ => shape.slow_transfer(),
                 };
                 delays.entry(*key).and_modify(|it| *it = delay.max(*it)).or_insert(delay);
@@ -496,10 +489,10 @@ impl Flights {
                 masking.has_signed[seat] = true;
                 masking.transfer.first_signed_in.get_or_insert(cx.now - *began);
                 if masking.has_signed == [true; REPLICAS] {
-                    let (typical, took) =
-                        (&mut self.timings[shape.timing_index()].mask, cx.now - *began);
-                    self.backoff = self.backoff.saturating_sub(u32::from(took <= *typical * 2));
-                    observe(typical, took);
+                    let (timing, took) = (&mut self.timings[shape.timing_index()], cx.now - *began);
+                    let is_prompt = took <= timing.mask.typical * 2;
+                    self.backoff = self.backoff.saturating_sub(is_prompt.into());
+                    timing.masked(took);
                     if to.index == 0 {
                         cx.sectors.first_batches.accepted();
                     }
@@ -569,7 +562,7 @@ impl Flights {
                 cx.sectors.shunned.saved_a_batch(&node.key);
             }
             if !is_relayed {
-                observe(&mut self.timings[shape.timing_index()].whole, cx.now - began);
+                self.timings[shape.timing_index()].whole.observe(cx.now - began);
             }
             if shape.is_backlog && !is_congested {
                 self.depth.saved(cx.now - began, self.backlogs());
@@ -620,7 +613,7 @@ impl Flights {
         let Batch { shape, history, .. } = self.batches.get_mut(&id).expect("it is in flight");
         history.attempts.push(attempt);
         to.is_last = cx.sectors.occupy(&to, shape.need, cx.now);
-        let relay_after = self.timings[0].whole + RELAY_SLACK;
+        let relay_after = self.timings[0].whole.typical + RELAY_SLACK;
         cx.commands.push(Command::Send {
             attempt,
             batch: id,
@@ -703,7 +696,7 @@ impl Attempt {
 
 impl Masking {
     fn seats_behind(&self, allowed: Duration, now: Duration) -> Vec<usize> {
-        let since = now.checked_sub(allowed + self.transfer.time_in_buffers());
+        let since = now.checked_sub(allowed);
         let Some(since) = since.filter(|since| *since >= self.first_since) else {
             return Vec::new();
         };
@@ -722,14 +715,13 @@ impl Shape {
         timing_index(self.need.class, self.is_backlog)
     }
 
+    fn is_short(self) -> bool {
+        self.need.class == Class::Small && !self.is_backlog
+    }
+
     fn slow_transfer(self) -> Duration {
         Duration::from_secs_f64(self.size_bytes() as f64 / SLOW_RATE)
     }
-}
-
-/// Updates a moving average, which one stall does not throw far off.
-pub(super) fn observe(typical: &mut Duration, took: Duration) {
-    *typical = (*typical * 7 + took.min(*typical * 4 + Duration::from_millis(40))) / 8;
 }
 
 fn timing_index(class: Class, is_backlog: bool) -> usize {

@@ -24,6 +24,7 @@ mod shares;
 mod shunned;
 mod silent_regions;
 mod storing;
+mod timing;
 mod transfer;
 
 use std::time::Duration;
@@ -305,7 +306,8 @@ impl Planner {
 
     /// A node whose whole region they should leave out.
     pub fn silent_region(&self) -> Option<PublicKey> {
-        self.sectors.silent_regions.nodes().next().map(|node| node.key)
+        let silent = self.sectors.silent_regions.nodes().next().map(|node| node.key);
+        silent.or(self.sectors.lost_region.as_ref().map(|region| region.node))
     }
 
     /// Whether an upload would succeed now.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use protocol::{Peer, PublicKey};
 
-use super::flights::observe;
+use super::timing::observe;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that leaves a probe unanswered for this long is taken to be down until it answers.
@@ -189,6 +189,25 @@ impl Nodes {
     pub(super) fn any_is_overdue(&self, peers: &[Peer], now: Duration) -> bool {
         let usual = self.typical_probe + PROBE_INTERVAL / 2;
         !self.all(peers, |node| node.probing_since.is_none_or(|at| now < at + usual))
+    }
+
+    /// Whether a node has left a probe unanswered for far longer than usual, which is the second sign.
+    pub(super) fn is_quiet(&self, key: &PublicKey, now: Duration) -> bool {
+        self.known.get(key).is_some_and(|node| self.is_node_quiet(node, now))
+    }
+
+    pub(super) fn any_is_quiet(&self, now: Duration) -> bool {
+        self.known.values().any(|node| self.is_node_quiet(node, now))
+    }
+
+    fn is_node_quiet(&self, node: &Node, now: Duration) -> bool {
+        let long = self.typical_probe * 2 + PROBE_INTERVAL;
+        node.health == Health::Down || node.probing_since.is_some_and(|at| at + long <= now)
+    }
+
+    /// When the probe that is under way was sent.
+    pub(super) fn probing_since(&self, key: &PublicKey) -> Option<Duration> {
+        self.known.get(key)?.probing_since
     }
 
     /// Whether a node is down, if its probe may have waited so long behind our other traffic.

@@ -9,7 +9,7 @@ use super::backoff::Backoff;
 use super::lanes::Lane;
 use super::nodes::{Nodes, Pads};
 use super::redraws::Redraws;
-use super::regions::MAX_SECTORS_TO_SEARCH;
+use super::regions::{LostRegion, MAX_SECTORS_TO_SEARCH};
 use super::shunned::{Patience, Shunned};
 use super::silent_regions::SilentRegions;
 use crate::SaveError;
@@ -35,6 +35,7 @@ pub(super) struct Sectors {
     pub(super) nodes: Nodes,
     pub(super) shunned: Shunned,
     pub(super) silent_regions: SilentRegions,
+    pub(super) lost_region: Option<LostRegion>,
     pub(super) redraws: Redraws,
     pub(super) open: BTreeMap<SectorId, Sector>,
     pub(super) first_batches: Backoff,
@@ -82,6 +83,7 @@ impl Sectors {
             nodes: Nodes::new(profile.window()),
             shunned: Shunned::new(Patience::new(profile)),
             silent_regions: SilentRegions::new(Patience::new(profile)),
+            lost_region: None,
             redraws: Redraws::default(),
             open: BTreeMap::new(),
             first_batches: Backoff::default(),
@@ -103,6 +105,7 @@ impl Sectors {
     }
 
     pub(super) fn begin_probes(&mut self, now: Duration) -> Vec<Peer> {
+        self.lost_region = self.find_lost_region(now);
         let in_use = self.open.values().flat_map(|sector| &sector.nodes);
         let left_out = self.shunned.nodes().chain(self.silent_regions.nodes());
         self.nodes.begin_probes(left_out.chain(in_use), now)
@@ -117,9 +120,13 @@ impl Sectors {
         let has_free = free_pads.as_ref().map(|all| all.iter().any(|(_, count)| *count > 0));
         let has_pads = has_free.map(|has_free| has_free || self.have_a_pad_of(node));
         self.shunned.probed(node, has_pads, now);
+        let asked = self.nodes.probing_since(&node).unwrap_or(now);
         match free_pads {
             Some(_) => self.silent_regions.answered(node, now),
-            None => self.silent_regions.unanswered(node, now),
+            None => {
+                self.shunned.was_silent_since(&node, asked);
+                self.silent_regions.unanswered(node, asked, now);
+            }
         }
         self.nodes.probed(node, free_pads, now);
     }
@@ -166,6 +173,7 @@ impl Sectors {
     /// Whether none of its nodes is down or being avoided, and it can be proved.
     pub(super) fn is_sound(&self, sector: &Sector, now: Duration) -> bool {
         sector.is_proved
+            && !self.is_in_lost_region(sector)
             && !self.nodes.any_is_down(&sector.nodes, now)
             && self.nodes.strikes(&sector.nodes, now) <= TOLERATED_STRIKES
             && sector.nodes.iter().all(|node| !self.nodes.laggards.contains(&node.key))
@@ -253,9 +261,12 @@ impl Sectors {
         let is_exposed = self.open.len() + self.opening < MAX_SECTORS_TO_SEARCH
             && self.opening
                 < self.vital_regions(|it| !matches!(it, Lane::Filling { .. }), now).len();
+        // Those with data stay open in case their region comes back, and must not keep others out.
+        let lost = self.open.values().filter(|it| self.is_in_lost_region(it)).count();
         let wanted = self.next_opening.is_some_and(|at| at <= now)
             && (spares + self.opening < SPARE_SECTORS + self.busy().max(ahead) || is_exposed)
-            && self.open.len() + self.opening < self.most_idle() + self.busy()
+            && self.open.len() + self.opening
+                < self.most_idle() + self.busy() + lost.min(self.most_idle())
             && self.balance >= Some(self.lane_price() + fees);
         self.opening += usize::from(wanted);
         wanted
@@ -324,6 +335,20 @@ mod tests {
         assert!(!sectors.begin_opening(None, 0, now));
         sectors.open.get_mut(&SectorId(0)).unwrap().is_proved = false;
         assert!(sectors.begin_opening(None, 0, now));
+    }
+
+    #[test]
+    fn a_node_has_been_silent_since_the_first_probe_that_timed_out_was_sent() {
+        let (profile, timeout) = (Profile::rig(), Duration::from_secs(5));
+        let mut sectors = Sectors::new(&profile, 1);
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: String::new() };
+        sectors.opened(SectorId(0), [0, 1, 2].map(peer), profile.seal);
+        for sent in [Duration::ZERO, timeout] {
+            assert!(!sectors.shunned.is_silent(&peer(0).key));
+            sectors.begin_probes(sent);
+            sectors.probed(peer(0).key, None, sent + timeout);
+        }
+        assert!(sectors.shunned.is_silent(&peer(0).key));
     }
 
     #[test]

@@ -90,6 +90,13 @@ impl Shunned {
         }
     }
 
+    /// For a probe that has just failed, perhaps only after a long wait.
+    pub(super) fn was_silent_since(&mut self, key: &PublicKey, asked: Duration) {
+        if let Some(since) = self.failing.get_mut(key).and_then(|it| it.silent_since.as_mut()) {
+            *since = asked.min(*since);
+        }
+    }
+
     pub(super) fn spoilt_a_lane(&mut self, key: PublicKey, now: Duration) {
         let node = self.spoilers.entry(key).or_insert(Spoiler { lanes: 0, first: now, last: now });
         (node.lanes, node.last) = (node.lanes.saturating_add(1), now);

@@ -31,7 +31,7 @@ struct Run {
     draws: VecDeque<(Peer, bool)>,
     drawn: Duration,
     failures: usize,
-    /// When the first and the latest probe failed.
+    /// When the first probe that failed was sent, and when the latest failed.
     silence: Option<(Duration, Duration)>,
 }
 
@@ -56,11 +56,11 @@ impl SilentRegions {
         self.answered = now;
     }
 
-    pub(super) fn unanswered(&mut self, node: PublicKey, now: Duration) {
+    pub(super) fn unanswered(&mut self, node: PublicKey, asked: Duration, now: Duration) {
         for run in self.runs.values_mut() {
             for (_, has_failed) in run.draws.iter_mut().filter(|(it, _)| it.key == node) {
                 run.failures += usize::from(!std::mem::replace(has_failed, true));
-                run.silence.get_or_insert((now, now)).1 = now;
+                run.silence.get_or_insert((asked, now)).1 = now;
             }
         }
     }

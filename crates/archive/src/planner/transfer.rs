@@ -17,6 +17,8 @@ const SHARE_PARTS: f64 = 4.0;
 const BUFFERED_BYTES: usize = 512 << 10;
 /// One connection may have this many times as much in its buffers as another.
 const SIGNED_FACTOR: u32 = 8;
+/// Progress is reported no more often than this, so the bytes may have left that much earlier.
+const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// The time constant of the measured rate of delivery.
 const RATE_MEMORY: Duration = Duration::from_secs(2);
 
@@ -77,7 +79,7 @@ impl Transfer {
         let new_bytes = sent_bytes.min(self.size_bytes).saturating_sub(self.sent_bytes[seat]);
         if new_bytes > 0 {
             self.sent_bytes[seat] += new_bytes;
-            self.moved_at[seat] = now;
+            self.moved_at[seat] = now.saturating_sub(REPORT_INTERVAL).max(self.moved_at[seat]);
         }
         new_bytes
     }
@@ -92,10 +94,11 @@ impl Transfer {
         self.least_share_bytes += passed.as_secs_f64() * LEAST_UPLINK_RATE / streams.max(1) as f64;
     }
 
-    /// How long bytes that count as sent may still be on their way. A prompt signature from one node
-    /// shows that the buffers are not full.
-    pub(super) fn time_in_buffers(&self) -> Duration {
-        let most = self.first_signed_in.map_or(Duration::MAX, |took| took * SIGNED_FACTOR);
+    /// How long bytes that count as sent may still be on their way. The first signature shows how full
+    /// the buffers are, by how much longer it took than it would with `no_queue`.
+    pub(super) fn time_in_buffers(&self, no_queue: Duration) -> Duration {
+        let queued = self.first_signed_in.map(|took| took.saturating_sub(no_queue));
+        let most = queued.map_or(Duration::MAX, |queued| queued * SIGNED_FACTOR);
         self.drain_time.min(most)
     }
 

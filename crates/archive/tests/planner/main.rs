@@ -2,6 +2,7 @@
 //! file gets an answer. Run with `--no-capture` to see each scenario's figures.
 
 mod day;
+mod failures;
 mod files;
 mod folder;
 mod large;
@@ -128,7 +129,9 @@ impl Run {
                 planner.handle(event, now);
             }
             folder.iter_mut().for_each(|folder| folder.poll(&mut files, &mut planner, now));
-            for command in planner.poll(now) {
+            let commands = planner.poll(now);
+            network.outside = planner.silent_region();
+            for command in commands {
                 network.carry_out(command, &mut files, now);
             }
             assert!(planner.next_poll() > now, "the planner would spin");

@@ -73,7 +73,7 @@ pub(crate) enum Step {
     Tell(Event),
     Probe(usize),
     Mask { attempt: AttemptId, to: Box<Destination>, seat: usize },
-    Open,
+    Open(Option<PublicKey>),
     Close(SectorId),
     OpenLane(LaneId),
     CloseLane(LaneId),
@@ -126,6 +126,8 @@ pub(crate) struct Network {
     pub(crate) sent_bytes: usize,
     sectors: Vec<Sector>,
     pub(crate) faults: Vec<(Fault, std::ops::Range<Duration>)>,
+    /// A node whose region the planner wants new sectors to leave out.
+    pub(crate) outside: Option<PublicKey>,
     pub(crate) appends: usize,
     /// The most segments that have been partly filled at once. Each pins three pads.
     pub(crate) most_unfilled: usize,
@@ -156,6 +158,7 @@ impl Network {
             sent_bytes: 0,
             sectors: Vec::new(),
             faults: Vec::new(),
+            outside: None,
             appends: 0,
             most_unfilled: 0,
             unanswering: BTreeSet::new(),
@@ -204,7 +207,7 @@ impl Network {
                 self.after(round_trip + wait, Step::Probe(node.key.0[0].into()));
             }
             Command::Probe(node) => self.after(round_trip, Step::Probe(node.key.0[0].into())),
-            Command::OpenSector => self.after(3 * ordering, Step::Open),
+            Command::OpenSector => self.after(3 * ordering, Step::Open(self.outside)),
             Command::CloseSector(sector) => self.after(ordering, Step::Close(sector)),
             Command::OpenLane { lane, .. } => self.after(ordering, Step::OpenLane(lane)),
             Command::PayRent(_) | Command::AwaitPads(_) => {}
@@ -282,7 +285,7 @@ impl Network {
                 }
                 return Some(Event::Masked { attempt, seat, answer });
             }
-            Step::Open => return Some(self.open()),
+            Step::Open(outside) => return Some(self.open(outside)),
             Step::Close(id) => {
                 let sector = &mut self.sectors[id.0 as usize];
                 sector.is_open = false;
@@ -349,14 +352,17 @@ impl Network {
     }
 
     /// Placement takes no notice of faults, as if the ledger had yet to learn of them.
-    fn open(&mut self) -> Event {
+    fn open(&mut self, outside: Option<PublicKey>) -> Event {
         let drawn = rand::seq::index::sample(&mut self.random, self.shape.nodes, REPLICAS);
         let nodes = std::array::from_fn(|seat| drawn.index(seat));
         let sector = SectorId(self.sectors.len() as u64);
         if let Some(count) = self.shape.regions {
             let regions = nodes.map(|node| (node % count).to_string());
-            if BTreeSet::from_iter(&regions).len() < REPLICAS {
-                return self.open();
+            let avoided = outside.map(|node| (usize::from(node.0[0]) % count).to_string());
+            if BTreeSet::from_iter(&regions).len() < REPLICAS
+                || avoided.is_some_and(|it| count > REPLICAS && regions.contains(&it))
+            {
+                return self.open(outside);
             }
             let located = Event::Located { sector, regions: Vec::from_iter(regions) };
             self.after(self.shape.round_trip, Step::Tell(located));
