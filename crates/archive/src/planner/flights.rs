@@ -297,7 +297,7 @@ impl Flights {
                 && *began + timing.whole.unusual().max(timing.hedge_after(Duration::ZERO))
                     <= cx.now;
             let nodes = &cx.sectors.nodes;
-            let is_suspect = |key| nodes.laggards.contains(key) || nodes.is_quiet(key, cx.now);
+            let is_suspect = |key| nodes.is_suspect(key, cx.now);
             let lags = |key| is_overdue && is_suspect(key);
             *is_stalled = to.nodes.iter().any(|it| silent.contains(&it.key) || lags(&it.key))
                 || storing.as_ref().is_some_and(|it| it.is_late(cx.now));

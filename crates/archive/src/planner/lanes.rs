@@ -155,7 +155,8 @@ impl Sectors {
             if class == need.class && next_page + need.pages <= self.shared_pages)
         };
         let filling = self.up(now).filter(is_filling).filter(|it| self.is_sound(it, now)).count();
-        let suspect_regions = self.suspect_regions(now);
+        let (suspect_regions, lagging_regions) =
+            (self.suspect_regions(now), self.lagging_regions());
         let offers = self.open.iter().filter_map(|(&id, sector)| {
             let may_start = may_start
                 && self.first_batches.is_over(now)
@@ -179,7 +180,12 @@ impl Sectors {
                 && sector.nodes.iter().all(|node| !barred.contains(&node.key))
                 && self.works(sector, now);
             let strikes = self.nodes.strikes(&sector.nodes, now);
-            let trust = (self.is_sound(sector, now), Reverse(strikes));
+            let is_sound = self.is_sound(sector, now);
+            // Small files cannot afford to find out that a late node's whole region has failed.
+            let is_clear = need.class != Class::Small
+                || sector.regions.iter().all(|it| !lagging_regions.contains(it));
+            let trust =
+                (is_sound || !self.is_failing(sector, now), is_sound, is_clear, Reverse(strikes));
             is_free.then_some((
                 trust,
                 first_page,

@@ -196,6 +196,11 @@ impl Nodes {
         self.known.get(key).is_some_and(|node| self.is_node_quiet(node, now))
     }
 
+    /// Whether a node holds up a batch or a probe at this moment.
+    pub(super) fn is_suspect(&self, key: &PublicKey, now: Duration) -> bool {
+        self.laggards.contains(key) || self.is_quiet(key, now)
+    }
+
     pub(super) fn any_is_quiet(&self, now: Duration) -> bool {
         self.known.values().any(|node| self.is_node_quiet(node, now))
     }

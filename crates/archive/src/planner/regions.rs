@@ -48,6 +48,18 @@ impl Sectors {
         self.lost_region.as_ref().is_some_and(|it| sector.regions.contains(&it.name))
     }
 
+    /// Whether one of its nodes holds up a batch or a probe now, which counts for more than old strikes.
+    pub(super) fn is_failing(&self, sector: &Sector, now: Duration) -> bool {
+        self.is_in_lost_region(sector)
+            || sector.nodes.iter().any(|node| self.nodes.is_suspect(&node.key, now))
+    }
+
+    /// The regions of the nodes that hold up a batch now.
+    pub(super) fn lagging_regions(&self) -> BTreeSet<&String> {
+        let seats = self.open.values().flat_map(|it| it.nodes.iter().zip(&it.regions));
+        seats.filter(|(node, _)| self.nodes.laggards.contains(&node.key)).map(|it| it.1).collect()
+    }
+
     /// The regions of the nodes that have just held up a batch. Their neighbours may have failed too.
     pub(super) fn suspect_regions(&self, now: Duration) -> BTreeSet<&String> {
         let seats = self.open.values().flat_map(|it| it.nodes.chunks(1).zip(&it.regions));

@@ -44,3 +44,19 @@ fn a_surge_of_large_files_goes_on_when_a_region_fails() {
         assert!(p99 <= seconds(2), "{:?}: {p99:?}", fault(0));
     }
 }
+
+#[test]
+fn small_files_go_back_to_a_region_that_has_recovered_when_another_fails() {
+    let load = until_after_the_fault(83.0, 1000..32_000);
+    for seed in 0..4 {
+        let pause = |region: usize, during: Range<Duration>| {
+            (region % 4..16).step_by(4).map(move |node| (Fault::Paused(node), during.clone()))
+        };
+        let faults =
+            pause(seed, seconds(11)..seconds(14)).chain(pause(seed + 1, STRUCK..STRUCK * 2));
+        let mut run =
+            Run::of(in_four_regions(), seed as u64, &Vec::from_iter(faults), load.clone());
+        run.files.retain(|it| it.file.arrives >= STRUCK - seconds(1));
+        assert!(run.p99(LAB) <= seconds(1), "seed {seed}");
+    }
+}
