@@ -209,6 +209,8 @@ fn main() -> ExitCode {
             | Command::Rm(_)
     ) {
         runtime.max_blocking_threads(THREADS_FOR_FILES);
+        // Each thread's scattered small allocations would otherwise take whole huge pages.
+        _ = rustix::thread::disable_transparent_huge_pages(true);
     }
     if matches!(command, Command::Node(_) | Command::Verifier(_) | Command::Decoder(_)) {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
