@@ -25,7 +25,7 @@ use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::hidden::hidden_by_attempt;
 use super::kept::{
     DELETED, DELETING, Damage, LoneMarks, Own, RANK, SUPERSEDED, Scan, UNCHECKED, deletion_marks,
-    read_checked, stem_of,
+    paths_in, read_checked, stem_of,
 };
 use super::receipt::{check_gateway_serves, fetch_checked};
 use super::retry::despite_proxy_errors;
@@ -237,6 +237,15 @@ impl OwnDrawer {
     /// What the tenant's receipts say of this file, or of each file in this folder.
     pub(super) fn own(&self, place: &Place) -> Kept {
         self.own_of(place, None)
+    }
+
+    /// The same for the receipts that are there now, which are read while the caller does more.
+    pub(super) fn own_in_background(&self, place: &Place) -> impl Future<Output = Kept> {
+        let (paths, drawer, place) =
+            (self.paths_under(place).collect(), self.clone(), place.clone());
+        daemon::blocking(move || {
+            drawer.own_in(Scan::of_paths(paths, &drawer.checker), &place, None, |_| true)
+        })
     }
 
     /// The same for only the tenant that [`Self::confirm_tenant`] gave.
@@ -566,9 +575,17 @@ impl Drawer {
 
     /// The receipts that are filed under this name.
     fn scan(&self, place: &Place) -> Scan {
+        Scan::of_paths(self.paths_under(place).collect(), &self.checker)
+    }
+
+    /// Where those are.
+    pub(super) fn paths_under(
+        &self,
+        place: &Place,
+    ) -> impl Iterator<Item = Result<PathBuf, Damage>> {
         let stem = self.path_of(place);
-        let belongs = |path: &Path| path.starts_with(&stem) || stem_of(path) == stem;
-        Scan::of(stem.parent().unwrap_or(&self.folder), &self.checker, belongs)
+        let folder = stem.parent().unwrap_or(&self.folder).to_owned();
+        paths_in(folder, move |path| path.starts_with(&stem) || stem_of(path) == stem)
     }
 
     /// Saves later audits from reading the file again.

@@ -32,9 +32,7 @@ pub(super) struct Filed {
 impl Filed {
     pub(super) fn under(place: Place, drawer: &OwnDrawer) -> Self {
         let stem = drawer.path_of(&place);
-        let belongs = |path: &Path| path.starts_with(&stem) || stem_of(path) == stem;
-        let paths = super::kept::paths_in(stem.parent().unwrap_or(&drawer.folder), belongs);
-        let names = paths.filter_map(|found| {
+        let names = drawer.paths_under(&place).filter_map(|found| {
             let path = found.map_err(|it| note(format_args!("warning: {}", it.message))).ok()?;
             Some((after(&stem, &path)?.strip_suffix(ENDING)?.to_owned(), ()))
         });

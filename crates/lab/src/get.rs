@@ -25,6 +25,7 @@ use super::progress::Share;
 use super::receipt::{check_file_with_key, read_checked};
 use super::restore::Latest;
 use super::retry::despite_one_bad_gateway;
+use super::spread::spread;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
 use super::upkeep::Upkeep;
@@ -84,11 +85,12 @@ impl Get {
         let s3 = self.options.endpoint.connect()?;
         let drawer = self.options.own_drawer()?;
         // A file that is saved between these two must not look as if it were missing.
-        let mut kept = drawer.own(from);
+        let kept = drawer.own_in_background(from);
+        let all = despite_one_bad_gateway(async || from.everything(&s3).await);
+        let (mut kept, all) = tokio::join!(kept, all);
         if self.accept_changes {
             kept.damaged.drain(..).for_each(|it| note(format_args!("warning: {}", it.message)));
         }
-        let all = despite_one_bad_gateway(async || from.everything(&s3).await).await;
         let mut all = all.with_context(|| from.to_string())?;
         if self.only_file {
             kept.files.retain(|key, _| *key == from.key);
@@ -124,7 +126,7 @@ impl Get {
         let transfer = Transfer::new(&drawer.checker, sizes, out);
         let turns = Turns::new(DOWNLOADS_AT_ONCE);
         let (reader, spellings) = (OnceCell::new(), Spellings::of(&listed_keys));
-        let downloads = stream::iter(&files).map(async |listed| {
+        let download = async |listed: &Listed| {
             let _turn = turns.take(listed.size_bytes.unwrap_or_default()).await;
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
@@ -181,11 +183,12 @@ impl Get {
                 transfer.show(done, &path, &shown, kept.as_deref())
             };
             fetched.await.with_context(|| file.to_string())
-        });
+        };
         let unlisted = kept.damage_apart_from(from, &files, &drawer).map(Damage::error).map(Err);
         let at_once = within_open_files(DOWNLOADS_AT_ONCE * SMALL_PER_LARGE);
-        let outcomes = downloads.buffer_unordered(at_once).chain(stream::iter(unlisted));
-        transfer.finish(&drawer, outcomes).await?;
+        spread(&files, at_once, download, async |outcomes| {
+            transfer.finish(&drawer, outcomes.chain(stream::iter(unlisted))).await
+        })?;
         ensure!(
             missing.is_empty() || self.accept_changes,
             "the gateway no longer lists {} that you saved, as named above",

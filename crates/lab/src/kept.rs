@@ -230,9 +230,9 @@ impl LoneMarks {
 }
 
 impl Scan {
-    /// Reads and checks every receipt under `folder` whose path is `wanted`.
-    pub(super) fn of(folder: &Path, checker: &Checker, wanted: impl Fn(&Path) -> bool) -> Self {
-        Self::of_paths(paths_in(folder, &wanted).collect(), checker)
+    /// Reads and checks every receipt under `folder`.
+    pub(super) fn of(folder: &Path, checker: &Checker) -> Self {
+        Self::of_paths(paths_in(folder.into(), |_| true).collect(), checker)
     }
 
     /// Reads and checks these receipts, on all cores.
@@ -346,14 +346,15 @@ fn is_receipt(path: &Path) -> bool {
 }
 
 pub(super) fn paths_in(
-    folder: &Path,
-    wanted: impl Fn(&Path) -> bool + Copy,
+    folder: PathBuf,
+    wanted: impl Fn(&Path) -> bool + Clone,
 ) -> impl Iterator<Item = Result<PathBuf, Damage>> {
     // With no such folder there are no receipts, unless a link to it leads nowhere.
     let nearest = folder.ancestors().find(|path| path.symlink_metadata().is_ok());
     let is_cut_off = nearest.is_some_and(|path| !path.exists());
-    let walk = WalkDir::new(folder).min_depth(1).follow_links(true).into_iter();
-    walk.filter_entry(move |it| wanted(it.path())).filter_map(move |found| match found {
+    let walk = WalkDir::new(&folder).min_depth(1).follow_links(true).into_iter();
+    let is_wanted = wanted.clone();
+    walk.filter_entry(move |it| is_wanted(it.path())).filter_map(move |found| match found {
         Ok(it) => (!it.file_type().is_dir() && is_receipt(it.path())).then(|| Ok(it.into_path())),
         Err(error) => {
             let is_absent = error.io_error().is_some_and(|it| {
@@ -361,9 +362,9 @@ pub(super) fn paths_in(
             });
             let matters = match error.depth() {
                 0 => is_cut_off || !is_absent,
-                _ => error.path().is_none_or(wanted),
+                _ => error.path().is_none_or(&wanted),
             };
-            let path = error.path().unwrap_or(folder).to_owned();
+            let path = error.path().unwrap_or(&folder).to_owned();
             let message = format!("some of your receipts cannot be read: {error}");
             matters.then_some(Err(Damage { path, message }))
         }

@@ -42,6 +42,7 @@ mod renewal;
 mod restore;
 mod retry;
 mod rm;
+mod spread;
 mod statement;
 mod tenants;
 mod transfer;

@@ -29,7 +29,7 @@ impl Latest {
         checker: &Checker,
     ) -> Result<Self> {
         let folder = &std::path::absolute(folder)?;
-        let mut scan = Scan::of(folder, checker, |_| true);
+        let mut scan = Scan::of(folder, checker);
         let all = match tenant {
             Some(named) => scan.take(|it| it.name == named),
             None if scan.tenants.len() <= 1 => scan.take(|_| true),

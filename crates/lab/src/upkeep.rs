@@ -1,7 +1,7 @@
 //! Whether a file that was saved is kept. A receipt stays valid after its term is over or its
 //! replicas are lost, so only fresh proofs can say.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{Footprint, HealthChecker, HealthError, NotProving};
@@ -34,7 +34,7 @@ pub(super) struct Upkeep {
     health: HealthChecker,
     /// A receipt that ends before this window is for an earlier saving of the same bytes.
     least_end: Window,
-    has_noted_a_wait: Cell<bool>,
+    has_noted_a_wait: AtomicBool,
 }
 
 impl Upkeep {
@@ -43,7 +43,7 @@ impl Upkeep {
         let term = network.genesis().profile.term_windows;
         let least_end = now.after(term - term.div_ceil(SLACK_TERM_PARTS));
         let health = HealthChecker::new(Reader::new(network.clone()), ASK_TIMEOUT);
-        Ok(Self { network, health, least_end, has_noted_a_wait: Cell::new(false) })
+        Ok(Self { network, health, least_end, has_noted_a_wait: false.into() })
     }
 
     /// `None` if no genesis is named, so that there are no verifiers to ask.
@@ -68,7 +68,7 @@ impl Upkeep {
             },
             Err(error) => error.to_string(),
         };
-        if !self.has_noted_a_wait.replace(true) {
+        if !self.has_noted_a_wait.swap(true, Ordering::Relaxed) {
             note(format_args!("keep your own copies, while this waits for a file: {problem}"));
         }
         Ok(false)
