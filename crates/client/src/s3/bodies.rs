@@ -22,6 +22,8 @@ use super::http::{PATIENCE, send};
 use super::{Encryption, S3, S3Error};
 
 pub(super) const READ_BYTES: usize = 256 << 10;
+/// Each read of a body waits for a thread, so it takes several chunks.
+const BLOCK_BYTES: u64 = 1 << 20;
 /// A body in memory is given the time that it would take at this rate, on top of [`PATIENCE`].
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
 /// A body from a file may take any time while it moves, since hundreds may share a slow link.
@@ -193,14 +195,25 @@ async fn read_range(
 ) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>, S3Error> {
     let (root, path) = (root.map(Path::to_owned), path.to_owned());
     let rest = daemon::blocking(move || open_range((root.as_deref(), &path), range)).await;
-    Ok(stream::try_unfold((rest.map_err(unreadable)?, hasher), |(mut rest, hasher)| {
-        daemon::blocking(move || {
-            let mut chunk = Vec::with_capacity(READ_BYTES);
-            rest.by_ref().take(READ_BYTES as u64).read_to_end(&mut chunk)?;
-            hasher.iter().for_each(|hasher| hasher.update(&chunk));
-            Ok((!chunk.is_empty()).then(|| (chunk.into(), (rest, hasher))))
+    let read = move |(mut rest, hasher): (Take<File>, Option<PartHasher>)| {
+        tokio::task::spawn_blocking(move || {
+            let mut block = Vec::with_capacity(rest.limit().min(BLOCK_BYTES) as usize);
+            rest.by_ref().take(BLOCK_BYTES).read_to_end(&mut block)?;
+            hasher.iter().for_each(|hasher| hasher.update(&block));
+            io::Result::Ok((Bytes::from(block), (rest, hasher)))
         })
-    }))
+    };
+    // Each block is read and hashed while the last is being sent.
+    let first = read((rest.map_err(unreadable)?, hasher));
+    let blocks = stream::try_unfold(first, move |reading| async move {
+        let (block, source) = reading.await??;
+        io::Result::Ok((!block.is_empty()).then(|| (block, read(source))))
+    });
+    let in_chunks = |block: Bytes| {
+        let chunks = block.chunks(READ_BYTES).map(|chunk| Ok(block.slice_ref(chunk)));
+        stream::iter(Vec::from_iter(chunks))
+    };
+    Ok(blocks.map_ok(in_chunks).try_flatten())
 }
 
 fn open_range((root, path): Source<'_>, range: Range<u64>) -> io::Result<Take<File>> {
