@@ -486,3 +486,4 @@ These are fixed, or went with the code that had them:
 - [Standard output, dry runs, and settings that commands ignored](commands-keep-their-word.md)
 - [Receipts that waited for BBR, and long batches](receipts-and-tcp.md)
 - [A receipt in five trips, with the evidence on the nodes](five-trips.md)
+- [`put` and `get` of one large file, and of many small ones](one-file-and-many.md)
