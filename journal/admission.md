@@ -38,9 +38,18 @@ The options below were tried on an earlier version, and measured by what was let
 **A wrong guess.** The first version took only a shortage of pads for a sign of overload, and gave any other wait ten seconds, in case it was an outage. A real network that shared twelve cores ran out of cores first.
 Offered 170 MB/s, it saved about 50, with a median receipt of 18 s. Bodies also took over a second to read, and so stopped counting towards their windows. Now receipts that keep coming rule out an outage, and a body counts for five seconds.
 
+Each row is one run of `wan whole --nodes 8 --seconds 45 --load='--uploads=13000 --reads=60'`, with a debug build on twelve cores of a busy machine. The second also has unrelated gains, and the machine was less busy. Neither lost a file or faulted a node.
+
+| | median receipt | slowest answer | refused | longest wait in line | the gateway's memory: peak, and idle afterwards |
+|---|---|---|---|---|---|
+| the first version | 18 s | about 70 s | 1,659, of which 710 after their bodies | 22 s or less | 3.8 GB, 2.4 GB |
+| now | 3.0 s | one over 16 s, and 96% within 8.2 s | 2,700, all from their headers | 4.2 s or less, for `receipts` | 2.0 GB, 1.6 GB |
+
+No light tenant ran beside them. It would have waited too, since the nodes took about a second to sign and as long to certify.
+
 **The cost.** A put that is in is never shed, so where pads come back in lumps it waits for the next lump. On a network whose pads all return every 12 s, small files of a flood waited up to 9 s, where shedding had bounded that at 2 s. Only those beyond 256 open could be shed, though.
 A light tenant's files of 1 to 16 MiB may now take the reserve of pads, as its small ones could. Its larger files still wait their turn.
 A client that gives up while it is in line has sent nothing that its retry could join. The first 16 never wait there, which covers the AWS CLI.
 
-**Memory.** After that real overload the gateway kept 2.5 GB while idle. Asked in a debugger, the allocator returned 0.7 GB from one thread and 1.1 GB from all, so the gateway now asks by itself.
-Of the 1.4 GB that stayed, up to 0.5 GB was the cache of the files that had been read back. The rest was not explained. The allocator returns only whole huge pages, which may account for it.
+**The memory is not given back yet.** After the first run, the allocator was asked to collect in a debugger, and returned 0.7 GB from one thread and 1.1 GB from all. So the gateway now asks by itself, but it still kept 1.6 GB twenty seconds after the second run.
+With `MIMALLOC_ALLOW_THP=0`, a shorter run fell from 1.8 to 0.9 GB, so huge pages that are partly in use seem to hold about half. The rest was not explained.
