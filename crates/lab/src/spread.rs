@@ -44,11 +44,11 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread")]
     async fn each_item_is_taken_once_and_no_more_are_under_way_than_allowed() {
-        for (count, at_once) in [(0, 8), (1, 8), (2000, 1), (2000, 10)] {
+        for (count, at_once) in [(0, 8), (1, 8), (300, 1), (2000, 10)] {
             let (items, room) = (Vec::from_iter(0..count), tokio::sync::Semaphore::new(at_once));
             let work = async |item: &usize| {
                 let _turn = room.try_acquire().expect("too many are under way");
-                tokio::task::yield_now().await;
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
                 *item
             };
             let mut done: Vec<_> = spread(&items, at_once, work, async |it| it.collect().await);
