@@ -485,5 +485,5 @@ These are fixed, or went with the code that had them:
 - [`put` took 0.9 GB for 14,000 small files](bug-memory-of-put.md)
 - [Standard output, dry runs, and settings that commands ignored](commands-keep-their-word.md)
 - [Receipts that waited for BBR, and long batches](receipts-and-tcp.md)
-- [A receipt in five trips, with the evidence on the nodes](five-trips.md)
+- [A receipt in six trips, and why not five](five-trips.md)
 - [`put` and `get` of one large file, and of many small ones](one-file-and-many.md)

@@ -1,4 +1,6 @@
-# A receipt in five trips, with the evidence on the nodes
+# A receipt in six trips, and why not five
+
+*This page describes the code at 82ac9889.* We kept six trips. [The patch](patches/five-trips.patch) has five, with their model and planted bugs.
 
 **The problem.** Two fixes had the gateway take each certificate to the batch's three nodes before it answered: [one for rebuilds](bug-certificate-was-not-on-the-nodes.md), and [one for rollbacks](bug-late-witness-of-a-lane.md). That made seven one-way trips, and raised a small file's median from 0.24 to 0.33 s across regions.
 A stock client keeps ten requests open, so the same trips set how fast it saves a folder.
@@ -27,7 +29,11 @@ Verifiers sign each share once for all four callers.
 ## Five trips
 
 The certificate first exists at trip 5, so no node can have it before an answer at that trip. Two things stand in for it. Every verifier has signed, so any 2f+1 can sign again. And each node has synced its lock certificate with the lane's headers and commitments, which is all that a stranded lane, a rebuild from a backup, or a verifier that was rolled back needs.
-The gateway races this against six trips, so a slow verifier costs no timeout. [The design](../docs/design/lanes.md#when-the-gateway-answers) says what is given up.
+The gateway races this against six trips, so a slow verifier costs no timeout.
+
+**Why we did not keep them.** We had meant to give up only a case that loses no data. An independent reviewer, a model, showed that it can. A node that dies just after the answer has marks of the verifiers' first vote alone. If 2f+1 verifiers then go back to between their votes, and the gateway's marks are lost, they can close the lane without the batch. That node cannot expose them, and later deletes the bytes. After six trips its marks stop them.
+Our model missed it, because there every verifier that is rolled back hears the honest node. Making a verifier that has locked a batch hear all three nodes closes one case, and is in the patch. It does not help after a snapshot with memory, or once that node is evicted.
+To those verifiers, the past looks like one in which the openings never came. So five trips would need lanes that keep every locked batch, or nodes that keep such a batch and its pad for a whole term.
 
 | rejected | why |
 |---|---|

@@ -98,7 +98,6 @@ const CALLS: &[fn(&[u8])] = &[
     call::<FreePadsBySeal>,
     call::<ExpectLane>,
     commit,
-    call::<CommitAndList>,
     call::<Open>,
     call::<OpenAndCertify>,
     call::<AwaitEvidence>,

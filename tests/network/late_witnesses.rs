@@ -117,19 +117,6 @@ async fn a_lane_keeps_its_receipt_though_the_first_of_its_nodes_to_return_has_lo
 }
 
 #[tokio::test]
-async fn a_lane_keeps_a_forgotten_receipt_of_which_one_node_has_only_the_lock_certificate() {
-    let (rig, payer, terms, batch) = forgotten_receipt().await;
-    let node = rig.process(&terms.nodes[0].peer.key);
-    // A receipt in five trips can precede the certificate, and these marks would stop the verifiers.
-    let files = fs::read_dir(node.data_dir.join("certificates-1")).unwrap().flatten();
-    let certificates = files.map(|it| it.path()).filter(|it| it.extension().is_none());
-    certificates.for_each(|it| fs::remove_file(it).unwrap());
-    fs::remove_file(node.data_dir.join("log-mark.json")).unwrap();
-    node.restart().await;
-    assert_eq!(payer.close_lane(terms.id).await, kept(&[&batch]));
-}
-
-#[tokio::test]
 async fn nor_does_a_lane_close_on_the_word_of_a_node_that_has_lost_its_disk() {
     let (rig, payer, terms, batch) = forgotten_receipt().await;
     let [emptied, sound, _] = terms.nodes.each_ref().map(|it| rig.process(&it.peer.key));

@@ -27,7 +27,6 @@ pub(crate) struct Metrics {
     pub(crate) moved_batches: Counter,
     pub(crate) relayed_batches: Counter,
     pub(crate) brought_certificates: Counter,
-    pub(crate) unanimous_batches: Counter,
     pub(crate) refused_batches: Counter,
     pub(crate) padding_bytes: Counter,
     pub(crate) open_sectors: Gauge,
@@ -60,7 +59,6 @@ impl Metrics {
             moved_batches: Counter::default(), "Batches sent again, or hedged, to another lane";
             relayed_batches: Counter::default(), "Batches so late that their messages were relayed";
             brought_certificates: Counter::default(), "Certificates sent to nodes that lacked them";
-            unanimous_batches: Counter::default(), "Batches saved a trip early, since every verifier signed";
             refused_batches: Counter::default(), "Batches given up on";
             padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
             open_sectors: Gauge::default(), "Sectors that are open for batches";

@@ -12,7 +12,7 @@ mod witness;
 
 pub use directory::{Listing, NodeDirectory};
 pub use network::{
-    CertifyBatchError, CertifyError, Network, NoAnswer, PATIENCE_SLOTS, SubmitError, Unanimity,
+    CertifyBatchError, CertifyError, Network, NoAnswer, PATIENCE_SLOTS, SubmitError,
 };
 pub use reader::{ReadCache, ReadError, ReadOptions, Reader, Span};
 pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};

@@ -94,13 +94,6 @@ impl LaneTerms {
         Locked { lane: self.id, epoch: self.committee.epoch, chain }
     }
 
-    /// Whether these batches take the chain `from` to the one that is `locked`.
-    pub fn leads_to(&self, from: Chain, batches: &[LaneBatch], locked: &Locked) -> bool {
-        let Ok(layout) = Layout::new(self.seal.segment_bytes()) else { return false };
-        let end = batches.iter().try_fold(from, |chain, next| chain.then(self.id, &layout, next));
-        end.is_some_and(|end| self.locked(end) == *locked)
-    }
-
     /// The leaves that one node must open. `lock` must be this very batch's lock certificate.
     pub fn first_challenge(
         &self,

@@ -113,18 +113,13 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
         return Err(NodeError::Disk);
     }
     let nodes = party.world.borrow().sectors[&lock.statement.lane.sector].nodes.clone();
-    let is_impostor = |key| party.world.borrow().conduct_of(key) == Conduct::Impostor;
-    let other = nodes.iter().position(|node| node.key != party.key && is_impostor(&node.key));
-    let own = nodes.iter().position(|node| node.key == party.key);
-    let seat = other.filter(|_| is_impostor(&party.key)).or(own).ok_or(NodeError::NotFound)?;
+    let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
     Ok(Open { lock, seat: seat as u8, openings: Vec::new() })
 }
 
 async fn await_evidence(party: Party, _: PublicKey, call: AwaitEvidence) -> Result<(), NodeError> {
     let BatchHeader { lane, batch, .. } = call.header;
-    if matches!(party.conduct().await, Conduct::Forgetful | Conduct::Unconfirming)
-        || !party.world.borrow().own_evidence.contains(&call.evidence)
-    {
+    if party.conduct().await == Conduct::Forgetful || !party.world.borrow().nodes_certify {
         return Err(NodeError::NotFound);
     }
     let asked = CertifyBatch { sector: lane.sector, placed: lane.place(batch) };

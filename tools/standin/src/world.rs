@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proof::{Batch, Commitment, DataRoot, SectorRoot};
-use protocol::calls::lanes::Evidence;
 use protocol::calls::report::{NodeStatus, Standing};
 use protocol::{
     Action, Certified, Committee, Contents, Credits, Effect, Form, Genesis, LaneId, LeaseId, Peer,
@@ -29,10 +28,6 @@ pub enum Conduct {
     Evasive,
     /// A node that answers a first challenge, and cannot keep the certificate.
     Forgetful,
-    /// A node that gets no evidence from the verifiers, and keeps what the owner brings.
-    Unconfirming,
-    /// A node that answers the relay with the openings of the other such node in its lane.
-    Impostor,
     /// A node that takes appends, and serves no reads.
     Hoarding,
     /// A node that refuses labs' reads as overloaded, unless they are patient.
@@ -70,8 +65,8 @@ pub struct World {
     pub absent: BTreeSet<PublicKey>,
     /// While it does, no node says whether it has kept a certificate that was brought to it.
     pub withholds_receipts: bool,
-    /// What nodes get from the verifiers by themselves.
-    pub own_evidence: Vec<Evidence>,
+    /// Whether nodes get certificates from the verifiers, and so need none brought.
+    pub nodes_certify: bool,
     /// How often nodes have been asked whether they hold a sector.
     pub inquiries: usize,
     /// How far the verifiers' clocks are behind this machine's.
@@ -151,7 +146,7 @@ impl World {
             evicted: BTreeSet::new(),
             absent: BTreeSet::new(),
             withholds_receipts: false,
-            own_evidence: Vec::new(),
+            nodes_certify: false,
             inquiries: 0,
             clocks_behind: Duration::ZERO,
             balance: Credits::MAX_SUPPLY,

@@ -1,21 +1,18 @@
-//! When a certified batch may be acknowledged.
-//!
-//! Until it is sealed, a few lost journals can leave the verifiers unable to sign again, and any node
-//! may be the last. So either all three nodes have synced the certificate, or they have synced the
-//! lock certificate and every verifier has signed, so that any 2f+1 can sign again.
+//! The word of a batch's three nodes that each has synced the evidence of its receipt. Until the batch
+//! is sealed, a few lost journals can leave the verifiers unable to sign again, and any node may be
+//! the last.
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
-use client::{Network, Unanimity};
+use client::Network;
 use daemon::lock;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
-use prometheus_client::metrics::counter::Counter;
-use protocol::calls::lanes::{AwaitEvidence, Evidence, KeepReceipt};
+use protocol::calls::lanes::{AwaitEvidence, KeepReceipt};
 use protocol::calls::node::NodeError;
-use protocol::{BatchHeader, Certified, Form, Peer, REPLICAS, Saved};
+use protocol::{BatchHeader, Certified, Form, REPLICAS, Saved};
 use tokio::time::{Instant, timeout_at};
 
 use super::Driver;
@@ -25,106 +22,62 @@ use crate::planner::{Destination, Event, STORE_TIMEOUT};
 /// It covers the batch's transfer. The planner acts on a late answer long before this.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// Whether a node has got and synced some evidence by itself.
-type Confirmation = Shared<BoxFuture<'static, bool>>;
-
-/// What a batch's nodes say of its evidence, by seat.
-pub(super) struct Confirmations {
-    network: Network,
-    nodes: [Peer; REPLICAS],
-    locks: [Confirmation; REPLICAS],
-    certificates: [Confirmation; REPLICAS],
-    brought: Counter,
-}
+/// By seat: whether the node has got and synced the certificate by itself.
+pub(super) struct Confirmations([Shared<BoxFuture<'static, bool>>; REPLICAS]);
 
 impl Confirmations {
-    pub(super) fn ask(driver: &Driver, to: &Destination, header: BatchHeader) -> Self {
-        let (network, marks) = (driver.network.clone(), driver.network.marks());
-        let [locks, certificates] = [Evidence::Lock, Evidence::Certificate].map(|evidence| {
-            to.nodes.clone().map(|node| {
-                let call = AwaitEvidence { header, evidence, marks: marks.clone() };
-                let client = network.client().clone();
-                let ask = async move { client.call(&node, &call, CONFIRM_TIMEOUT).await };
-                ask.map(|reply| matches!(reply, Ok(Ok(())))).boxed().shared()
-            })
-        });
-        let brought = driver.metrics.brought_certificates.clone();
-        Self { network, nodes: to.nodes.clone(), locks, certificates, brought }
+    pub(super) fn ask(network: &Network, to: &Destination, header: BatchHeader) -> Self {
+        let call = AwaitEvidence { header, marks: network.marks() };
+        Self(to.nodes.clone().map(|node| {
+            let (client, call) = (network.client().clone(), call.clone());
+            let ask = async move { client.call(&node, &call, CONFIRM_TIMEOUT).await };
+            ask.map(|reply| matches!(reply, Ok(Ok(())))).boxed().shared()
+        }))
     }
 
     /// Keeps the calls moving while nothing else waits for them.
     pub(super) async fn collect(&self) -> Infallible {
-        join_all(self.locks.iter().chain(&self.certificates).cloned()).await;
+        join_all(self.0.clone()).await;
         pending().await
-    }
-
-    async fn all_have_the_lock(&self) -> bool {
-        !join_all(self.locks.clone()).await.contains(&false)
-    }
-
-    /// Ends once a node has synced the certificate, or has failed to. The certificate is brought to it
-    /// if it cannot get it by itself, or has not said so by `bring_at`. `None` if there is no answer.
-    fn store(
-        &self,
-        seat: usize,
-        certificate: Certified<Saved>,
-        bring_at: Instant,
-    ) -> Shared<BoxFuture<'static, Option<Result<(), NodeError>>>> {
-        let (network, node) = (self.network.clone(), self.nodes[seat].clone());
-        let (confirmed, brought) = (self.certificates[seat].clone(), self.brought.clone());
-        let store = async move {
-            let bring = async {
-                _ = timeout_at(bring_at, confirmed.clone()).await;
-                brought.inc();
-                let call = KeepReceipt { certificate, marks: network.marks() };
-                network.client().call(&node, &call, STORE_TIMEOUT).await.ok()
-            };
-            tokio::select! {
-                biased;
-                true = confirmed.clone() => Some(Ok(())),
-                reply = bring => reply,
-            }
-        };
-        store.boxed().shared()
     }
 }
 
 impl Driver {
-    /// Says whether the batch may be acknowledged.
-    pub(super) async fn await_evidence(
+    /// Says whether all three nodes have synced a certificate. It is brought to each node that has
+    /// failed to get it by itself, or has not said so by `bring_at`.
+    pub(super) async fn store_on_nodes(
         &self,
         attempt: &Attempt,
         certificate: &Certified<Saved>,
-        unanimity: Unanimity<'_>,
-        nodes: &Confirmations,
+        Confirmations(confirmed): &Confirmations,
         bring_at: Instant,
     ) -> bool {
         if certificate.statement.replicas.iter().any(|it| it.form != Form::Masked) {
             return true;
         }
-        let stores: [_; REPLICAS] =
-            std::array::from_fn(|seat| nodes.store(seat, certificate.clone(), bring_at));
-        let is_stored = async |seat: usize| {
-            let reply = stores[seat].clone().await;
+        let store = async |seat: usize| {
+            let bring = async {
+                _ = timeout_at(bring_at, confirmed[seat].clone()).await;
+                let (certificate, marks) = (certificate.clone(), self.network.marks());
+                let (node, call) = (&attempt.to.nodes[seat], KeepReceipt { certificate, marks });
+                self.metrics.brought_certificates.inc();
+                self.network.client().call(node, &call, STORE_TIMEOUT).await
+            };
+            let reply = tokio::select! {
+                biased;
+                true = confirmed[seat].clone() => Ok(Ok(())),
+                reply = bring => reply,
+            };
             match reply {
-                Some(Ok(())) => {
+                Ok(Ok(())) => {
                     let stored = Event::Stored { attempt: attempt.id, seat };
                     lock(&self.state).planner.handle(stored, self.now());
                 }
-                Some(Err(NodeError::Busy)) => {}
+                Ok(Err(NodeError::Busy)) => {}
                 _ => self.tell(Event::Unopened { attempt: attempt.id, seat }),
             }
-            reply == Some(Ok(()))
+            matches!(reply, Ok(Ok(())))
         };
-        tokio::select! {
-            biased;
-            stored = join_all((0..REPLICAS).map(is_stored)) => !stored.contains(&false),
-            (true, true) = futures::future::join(unanimity, nodes.all_have_the_lock()) => {
-                self.metrics.unanimous_batches.inc();
-                // A node that the verifiers' replies do not reach still gets the certificate.
-                tokio::spawn(join_all(stores.clone()));
-                true
-            }
-        }
+        !join_all((0..REPLICAS).map(store)).await.contains(&false)
     }
 }

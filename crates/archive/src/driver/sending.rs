@@ -1,12 +1,12 @@
 //! One attempt: a batch and its signed header go to three nodes, the verifiers' shares come back,
-//! and the nodes say that they have synced its evidence.
+//! and the nodes say that they have the certificate too.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use client::{CertifyBatchError, Unanimity};
+use client::CertifyBatchError;
 use daemon::lock;
 use futures::future::join_all;
 use net::{Encoded, Patience, Progress};
@@ -81,8 +81,7 @@ impl Driver {
 
             tracing::debug!(target: "stages", ?lane, index, bytes = bytes.len(), "sent");
             let (masked, checked) = (OnceLock::new(), OnceLock::new());
-            let confirmations = Confirmations::ask(&self, &attempt.to, header.statement);
-            let note_share = || _ = checked.set(Instant::now());
+            let confirmations = Confirmations::ask(&self.network, &attempt.to, header.statement);
             let deliver = async {
                 tokio::select! {
                     biased;
@@ -91,8 +90,8 @@ impl Driver {
                 }
                 std::future::pending().await
             };
-            let mut certified = tokio::select! {
-                certified = self.certify(&attempt, batch, &note_share) => certified,
+            let mut certificate = tokio::select! {
+                certificate = self.certify(&attempt, batch, &checked) => certificate,
                 never = deliver => never,
                 never = confirmations.collect() => match never {},
             };
@@ -101,14 +100,12 @@ impl Driver {
             // Nodes that have needed the relay are unlikely to hear from the verifiers.
             let relayed_at = *masked.get_or_init(Instant::now) + attempt.relay_after;
             let bring_at = relayed_at.min(Instant::now() + attempt.relay_after / BRING_SOONER);
-            let certificate = loop {
-                let Some((made, unanimity)) = certified else { break None };
-                if self.await_evidence(&attempt, &made, unanimity, &confirmations, bring_at).await {
-                    break Some(made);
-                }
+            while let Some(made) = &certificate
+                && !self.store_on_nodes(&attempt, made, &confirmations, bring_at).await
+            {
                 sleep(self.network.genesis().profile.slot()).await;
-                certified = Box::pin(self.certify(&attempt, batch, &note_share)).await;
-            };
+                certificate = Box::pin(self.certify(&attempt, batch, &checked)).await;
+            }
             let found = match certificate {
                 Some(it) => {
                     let it = Arc::new(it);
@@ -245,8 +242,7 @@ impl Driver {
             let deadline = self.network.genesis().profile.deadline();
             let reply = self.network.client().call(&to.nodes[seat], &show, deadline).await;
             let opened = match reply {
-                // A node could otherwise open for a peer that has not seen the lock certificate.
-                Ok(Ok(open)) if usize::from(open.seat) == seat => {
+                Ok(Ok(open)) => {
                     self.tell(Event::Relayed(*id));
                     self.network.open_batch(terms, &open).await
                 }
@@ -261,15 +257,16 @@ impl Driver {
     }
 
     /// Waits for as long as it takes. `None` if the ledger no longer knows whether it kept the batch.
-    async fn certify<'a>(
-        &'a self,
+    async fn certify(
+        &self,
         Attempt { to, .. }: &Attempt,
         batch: Batch,
-        on_share: &'a (dyn Fn() + Sync),
-    ) -> Option<(Certified<Saved>, Unanimity<'a>)> {
+        checked: &OnceLock<Instant>,
+    ) -> Option<Certified<Saved>> {
         loop {
-            match self.network.watch_batch(to.lane.sector, to.lane.place(batch), on_share).await {
-                Ok(certified) => return Some(certified),
+            let note_share = || _ = checked.set(Instant::now());
+            match self.network.watch_batch(to.lane.sector, to.lane.place(batch), note_share).await {
+                Ok(certificate) => return Some(certificate),
                 Err(CertifyBatchError::Uncertified(Uncertified::Forgotten)) => return None,
                 // The planner learns of this from the lane's end.
                 Err(CertifyBatchError::Uncertified(Uncertified::Refused)) => {

@@ -3,7 +3,6 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::{FutureExt, future};
-use protocol::calls::lanes::Evidence;
 use protocol::{Credits, Form, Window};
 use standin::{Conduct, PADS, SEGMENT_BYTES};
 
@@ -347,8 +346,7 @@ async fn nodes_that_get_a_certificate_by_themselves_need_none_brought_but_are_ea
     let rig = Rig::ready(3).await;
     let node = rig.standin.world.borrow().nodes[0].clone();
     rig.standin.change(|world| {
-        (world.holds_seals, world.withholds_receipts) = (true, true);
-        world.own_evidence = vec![Evidence::Certificate];
+        (world.holds_seals, world.nodes_certify, world.withholds_receipts) = (true, true, true);
     });
     rig.assert_holds(&rig.save("file", b"bytes").await.unwrap(), b"bytes").await;
 
@@ -358,63 +356,5 @@ async fn nodes_that_get_a_certificate_by_themselves_need_none_brought_but_are_ea
     tokio::select! {
         saved = rig.save("next", b"bytes") => panic!("it did not wait: {:?}", saved.err()),
         () = until(|| saved_batches(&rig) > before + 1) => {}
-    }
-}
-
-/// Nodes say only that they have the lock certificate, and keep no certificate until told otherwise.
-async fn rig_without_a_sixth_trip() -> Rig {
-    let rig = Rig::ready(3).await;
-    rig.standin.change(|world| {
-        (world.holds_seals, world.withholds_receipts) = (true, true);
-        world.own_evidence = vec![Evidence::Lock];
-    });
-    rig
-}
-
-/// Saves a file, which must have no receipt until its nodes can keep its certificate.
-async fn assert_awaits_the_certificate(rig: &Rig) {
-    let mut saving = pin!(rig.save("file", b"bytes"));
-    tokio::select! {
-        saved = &mut saving => panic!("it answered too soon: {:?}", saved.err()),
-        // The gateway has given up on the first lane by then.
-        () = until(|| saved_batches(rig) > 1) => {}
-    }
-    rig.standin.change(|world| world.withholds_receipts = false);
-    rig.assert_holds(&saving.await.unwrap(), b"bytes").await;
-}
-
-#[tokio::test]
-async fn every_verifier_s_share_and_every_node_s_lock_make_a_receipt_and_the_certificate_follows() {
-    let rig = rig_without_a_sixth_trip().await;
-    let receipt = rig.save("file", b"bytes").await.unwrap();
-    rig.standin.change(|world| world.withholds_receipts = false);
-    until(|| rig.standin.world.borrow().certificates == receipt.certificates).await;
-    rig.assert_holds(&receipt, b"bytes").await;
-}
-
-#[tokio::test]
-async fn without_one_verifier_s_share_a_receipt_waits_for_the_nodes_to_keep_the_certificate() {
-    let rig = rig_without_a_sixth_trip().await;
-    rig.standin.direct(&rig.standin.genesis.committee.verifiers[3].peer, Conduct::Paused);
-    assert_awaits_the_certificate(&rig).await;
-}
-
-#[tokio::test]
-async fn without_one_node_s_lock_a_receipt_waits_for_the_nodes_to_keep_the_certificate() {
-    let rig = rig_without_a_sixth_trip().await;
-    let node = rig.standin.world.borrow().nodes[0].clone();
-    rig.standin.direct(&node, Conduct::Unconfirming);
-    assert_awaits_the_certificate(&rig).await;
-}
-
-#[tokio::test]
-async fn the_relay_takes_no_node_s_openings_for_another() {
-    let rig = Rig::ready(3).await;
-    let nodes = rig.standin.world.borrow().nodes.clone();
-    rig.standin.change(|world| (world.holds_seals, world.needs_relay) = (true, true));
-    nodes[..2].iter().for_each(|node| rig.standin.direct(node, Conduct::Impostor));
-    tokio::select! {
-        saved = rig.save("file", b"bytes") => panic!("it relayed them: {:?}", saved.err()),
-        () = until(|| saved_batches(&rig) > 1) => {}
     }
 }

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use crate::LogWitness;
 use canvass::Whom;
 
-pub use certify::{CertifyBatchError, CertifyError, Unanimity};
+pub use certify::{CertifyBatchError, CertifyError};
 pub use submit::SubmitError;
 
 /// How long a transaction lives, and how long a call that takes no timeout waits.

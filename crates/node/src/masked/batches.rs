@@ -3,11 +3,11 @@
 //! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
-//! Its [`evidence`] lies in another folder.
+//! Its certificate is a file of the same name in another folder. Beside that lie its lock certificate
+//! and the owner's signed header, with the extensions `lock` and `header`. The header is never synced.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
-mod evidence;
 mod record;
 
 use std::collections::btree_map::Entry;
@@ -25,11 +25,11 @@ use itertools::Itertools;
 use proof::{
     Batch, CHUNK_BYTES, Commitment, DataRoot, PAGE_BYTES, PageRoots, PageTree, SealedRoot,
 };
-use protocol::{PadId, PlacedBatch, ReplicaId, SectorId};
+use protocol::{
+    BatchHeader, Certified, Locked, PadId, PlacedBatch, ReplicaId, Saved, SectorId, Signed,
+};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-
-use evidence::EVIDENCE_EXTENSIONS;
-pub(crate) use evidence::LockRecord;
 
 use super::file;
 use super::pads::PadKey;
@@ -40,6 +40,10 @@ use crate::store::{Replica, StoreError};
 
 pub(super) const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
+const HEADER_EXTENSION: &str = "header";
+const LOCK_EXTENSION: &str = "lock";
+/// Of all that is kept for a batch in the folder of certificates.
+const EVIDENCE_EXTENSIONS: [&str; 3] = ["", HEADER_EXTENSION, LOCK_EXTENSION];
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
 
@@ -371,6 +375,77 @@ impl BatchStore {
             File::create(held.marker())?;
         }
         file::sync(&self.folder)
+    }
+
+    /// Keeps a batch's certificate for as long as the batch, if that is held.
+    pub(crate) fn keep_certificate(
+        &self,
+        key: &BatchKey,
+        certificate: &Certified<Saved>,
+    ) -> io::Result<()> {
+        self.keep_beside(key, "", certificate)
+    }
+
+    /// A batch's certificate, if it is legible. Whoever relies on it checks the signature.
+    pub(crate) fn certificate(&self, key: &BatchKey) -> Option<Certified<Saved>> {
+        self.read_beside(key, "")
+    }
+
+    /// Keeps the owner's header like a certificate.
+    pub(crate) fn keep_signed_header(
+        &self,
+        key: &BatchKey,
+        header: &Signed<BatchHeader>,
+    ) -> io::Result<()> {
+        self.keep_beside(key, HEADER_EXTENSION, header)
+    }
+
+    pub(crate) fn signed_header(&self, key: &BatchKey) -> Option<Signed<BatchHeader>> {
+        self.read_beside(key, HEADER_EXTENSION)
+    }
+
+    /// Keeps a batch's lock certificate like its certificate.
+    pub(crate) fn keep_lock(&self, key: &BatchKey, lock: &Certified<Locked>) -> io::Result<()> {
+        self.keep_beside(key, LOCK_EXTENSION, lock)
+    }
+
+    pub(crate) fn lock_certificate(&self, key: &BatchKey) -> Option<Certified<Locked>> {
+        self.read_beside(key, LOCK_EXTENSION)
+    }
+
+    /// Makes a batch's two certificates durable, and fails if either is missing.
+    pub(crate) fn sync_certificates(&self, key: &BatchKey) -> Result<(), StoreError> {
+        let held = lock(&self.index).files.get(key).cloned().ok_or(StoreError::NotHeld)?;
+        let path = self.certificate_path(&held.path);
+        file::sync(&path)?;
+        file::sync(&path.with_extension(LOCK_EXTENSION))?;
+        Ok(file::sync(&self.certificates)?)
+    }
+
+    fn keep_beside(
+        &self,
+        key: &BatchKey,
+        extension: &str,
+        proof: &impl Serialize,
+    ) -> io::Result<()> {
+        let Some(held) = lock(&self.index).files.get(key).cloned() else { return Ok(()) };
+        file::ensure_folder(&self.certificates)?;
+        let path = self.certificate_path(&held.path).with_extension(extension);
+        // A repeat must not empty a file that has been synced.
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let bytes = codec::encode(proof);
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)
+    }
+
+    fn read_beside<T: DeserializeOwned>(&self, key: &BatchKey, extension: &str) -> Option<T> {
+        let held = lock(&self.index).files.get(key).cloned()?;
+        let path = self.certificate_path(&held.path).with_extension(extension);
+        codec::decode(&std::fs::read(path).ok()?).ok()
+    }
+
+    fn certificate_path(&self, batch: &Path) -> PathBuf {
+        self.certificates.join(batch.file_name().unwrap_or_default())
     }
 
     /// Notes that a verifier is looking at a batch, so that it may be saved from now on. Says whether

@@ -19,7 +19,7 @@ use proof::{
 use protocol::calls::node::{Chunks, Target};
 use protocol::{NetworkKey, PublicKey, ReplicaId};
 
-pub(crate) use batches::{BatchKey, BatchStore, HeldBatch, LockRecord};
+pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
 pub(crate) use pads::{PadKey, PadStore};
 
 use crate::rot::Quarantine;

@@ -1,8 +1,7 @@
 //! Keeping each masked batch's certificate until its segment is sealed.
 //!
 //! Verifiers may be unable to sign again, so the node combines it from their replies to its openings.
-//! Failing that the owner brings it, and the node fetches any that it still lacks once the ledger
-//! lists the batch.
+//! Failing that the owner brings it, and the node fetches any that an owner did not live to bring.
 //!
 //! A segment's data root is over all its batches. So if this disk is one day put back from a backup
 //! that has only the first of them, and is the last copy, their certificates show that they were
@@ -72,7 +71,7 @@ impl TailKeeper {
         kept.and(has_marks.then_some(()).ok_or(NodeError::Disk))
     }
 
-    /// Tells a verifier that may have lost votes what may have a receipt in a lane.
+    /// Tells a verifier that may have lost votes what has a receipt in a lane.
     pub(crate) async fn recall_lane(
         &self,
         RecallLane { lane, from_page }: RecallLane,
@@ -114,7 +113,9 @@ impl TailKeeper {
         while self.store.segment(replica, segment).is_none() {
             let held = self.masked.batches.in_segment(replica, segment).into_iter();
             let saved = held.filter(|it| it.is_saved).map(|it| it.key);
-            let new: Vec<_> = saved.filter(|key| !kept.contains(key)).collect();
+            // A batch that fills its segment has the data root as its hash.
+            let is_shared = |key: &BatchKey| key.placed.batch.pages < self.store.layout().pages();
+            let new: Vec<_> = saved.filter(|key| is_shared(key) && !kept.contains(key)).collect();
             // The ledger also keeps batches that got no certificate, and those must not hold up the rest.
             let fetch = |key| {
                 timeout(
@@ -138,16 +139,13 @@ impl TailKeeper {
         if blocking(move || masked.batches.certificate(&key).is_some_and(is_sound)).await {
             return Some(key);
         }
-        let certificate =
-            self.network.fetch_batch_certificate(key.replica.sector, key.placed).await.ok()?;
+        let certificate = self
+            .network
+            .fetch_batch_certificate(key.replica.sector, key.placed, || {})
+            .await
+            .ok()?;
         let masked = self.masked.clone();
-        let keep = move || {
-            masked.batches.keep_certificate(&key, &certificate)?;
-            // This fails for a batch that was healed, which has no lock certificate.
-            _ = masked.batches.sync_certificates(&key);
-            std::io::Result::Ok(())
-        };
-        let kept = blocking(keep).await;
+        let kept = blocking(move || masked.batches.keep_certificate(&key, &certificate)).await;
         if let Err(error) = &kept
             && self.throttle.allows("certificate", key.replica)
         {
@@ -162,11 +160,7 @@ impl TailKeeper {
         caller: PublicKey,
         ListCertified { sector, segment }: ListCertified,
     ) -> Result<Vec<Certified<Saved>>, NodeError> {
-        let read = |batches: &BatchStore, copy, segment| {
-            let held = batches.in_segment(copy, segment);
-            held.iter().filter_map(|it| batches.certificate(&it.key)).collect()
-        };
-        self.list_for_owner(caller, LaneId { sector, segment }, read).await
+        self.list_for_owner(caller, LaneId { sector, segment }, BatchStore::certificate).await
     }
 
     /// The same for the owner's signed headers.
@@ -175,14 +169,14 @@ impl TailKeeper {
         caller: PublicKey,
         ListHeaders(lane): ListHeaders,
     ) -> Result<Vec<Signed<BatchHeader>>, NodeError> {
-        self.list_for_owner(caller, lane, BatchStore::signed_headers).await
+        self.list_for_owner(caller, lane, BatchStore::signed_header).await
     }
 
     async fn list_for_owner<T: Send + 'static>(
         &self,
         caller: PublicKey,
         LaneId { sector, segment }: LaneId,
-        read: fn(&BatchStore, ReplicaId, u32) -> Vec<T>,
+        read: fn(&BatchStore, &BatchKey) -> Option<T>,
     ) -> Result<Vec<T>, NodeError> {
         let mut copies = self.masked.batches.segments_of(sector);
         copies.retain(|&(_, index)| index == segment);
@@ -192,7 +186,9 @@ impl TailKeeper {
         let _turn = self.masking.turn(caller).await?;
         let masked = self.masked.clone();
         let read = move || {
-            copies.iter().flat_map(|(copy, _)| read(&masked.batches, copy.id, segment)).collect()
+            let batches = &masked.batches;
+            let held = copies.iter().flat_map(|(copy, _)| batches.in_segment(copy.id, segment));
+            held.filter_map(|it| read(batches, &it.key)).collect()
         };
         Ok(blocking(read).await)
     }

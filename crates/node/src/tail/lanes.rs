@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use protocol::calls::lanes::{Evidence, SignedBatch, TermsOf};
+use protocol::calls::lanes::{SignedBatch, TermsOf};
 use protocol::calls::node::NodeError;
 use protocol::{
     Action, BatchHeader, ChainHash, Committed, LaneId, LaneTerms, PublicKey, Signed, Stage,
@@ -40,11 +40,9 @@ struct Chain {
     headers: Vec<Signed<BatchHeader>>,
     /// For the first so many of them, which are durable.
     commits: Vec<Signed<Committed>>,
-    /// For each of those, by [`Evidence`]: that the node has synced what it got from the verifiers, or
+    /// For each of those: whether the node has synced a certificate that it got from the verifiers, or
     /// why it will not.
-    evidence: Vec<[Option<Result<(), NodeError>>; 2]>,
-    /// The longest chain whose commitments are all in synced records.
-    recorded: Option<protocol::Chain>,
+    certified: Vec<Option<Result<(), NodeError>>>,
     /// Why the node takes no more, once that is so.
     ended: Option<NodeError>,
 }
@@ -102,8 +100,8 @@ impl Lane {
         sign: impl FnOnce(ChainHash) -> Signed<Committed>,
     ) -> Result<(), NodeError> {
         self.until(|chain| chain.commits.len() == index as usize).await?;
-        self.chain.send_modify(|Chain { commits, evidence, .. }| {
-            evidence.push([None; 2]);
+        self.chain.send_modify(|Chain { commits, certified, .. }| {
+            certified.push(None);
             commits.push(sign(commits.last().map_or(ChainHash::START, |it| it.statement.hash())));
         });
         Ok(())
@@ -114,32 +112,15 @@ impl Lane {
         Ok(self.chain.borrow().commits[index as usize].clone())
     }
 
-    pub(super) fn recorded(&self) -> protocol::Chain {
-        self.chain.borrow().recorded.unwrap_or(protocol::Chain::EMPTY)
-    }
-
-    pub(super) fn note_recorded(&self, locked: protocol::Chain) {
-        self.chain.send_modify(|Chain { recorded, .. }| {
-            *recorded = recorded.filter(|it| it.batches > locked.batches).or(Some(locked));
-        });
-    }
-
-    /// The first outcome stands.
-    pub(super) fn note(&self, index: u32, evidence: Evidence, outcome: Result<(), NodeError>) {
-        self.chain.send_modify(|chain| {
-            chain.evidence[index as usize][evidence as usize].get_or_insert(outcome);
-        });
+    pub(super) fn note_certified(&self, index: u32, outcome: Result<(), NodeError>) {
+        self.chain.send_modify(|chain| chain.certified[index as usize] = Some(outcome));
     }
 
     /// A lane's last batch closes it before it has its certificate, so this outlasts the lane's end.
-    pub(super) async fn await_evidence(
-        &self,
-        header: &BatchHeader,
-        evidence: Evidence,
-    ) -> Result<(), NodeError> {
+    pub(super) async fn await_certified(&self, header: &BatchHeader) -> Result<(), NodeError> {
         let committed = self.commit_of(header.index).await?.statement;
         (committed.header == header.hash()).then_some(()).ok_or(NodeError::Invalid)?;
-        let outcome = |chain: &Chain| chain.evidence[header.index as usize][evidence as usize];
+        let outcome = |chain: &Chain| chain.certified[header.index as usize];
         let mut chain = self.chain.subscribe();
         let chain = chain.wait_for(|chain| outcome(chain).is_some()).await;
         outcome(&chain.expect("the lane holds the sender")).expect("it was awaited")

@@ -8,8 +8,7 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
 use protocol::calls::lanes::{
-    Commit, CommitAndList, EndOfLane, LaneEnd, LaneError, ListedLock, Open, OpenAndCertify,
-    StrandedAt, TermsOf,
+    Commit, EndOfLane, LaneEnd, LaneError, Open, OpenAndCertify, StrandedAt, TermsOf,
 };
 use protocol::calls::question::*;
 use protocol::calls::tails::{
@@ -37,10 +36,6 @@ pub(crate) struct Book {
     pub(crate) is_stranded: bool,
     /// Whether it gives lock shares. It does so on one node's word, and only for a whole chain.
     pub(crate) locks: bool,
-    /// The index of a batch for which it gives none all the same.
-    pub(crate) unlocked: Option<u32>,
-    /// Whether it lists a false commitment beside each lock share.
-    pub(crate) lists_falsely: bool,
     pub(crate) opened: Vec<Open>,
     /// By segment.
     pub(crate) batches: HashMap<u32, SegmentBatches>,
@@ -93,15 +88,12 @@ pub(crate) fn router(
         let share = SignatureShare::new(&statement, &network, &share);
         async move { Some(Endorsed { statement, share }) }
     });
-    let router = router.route::<CommitAndList>(move |book: Shared, _, call: CommitAndList| {
-        let endorse = |(statement, batches): (Locked, Vec<LaneBatch>)| ListedLock {
-            endorsed: Endorsed {
-                share: SignatureShare::new(&statement, &network, &lock_share),
-                statement,
-            },
-            batches: batches.into_iter().skip(call.first as usize).collect(),
+    let router = router.route::<Commit>(move |book: Shared, _, commit: Commit| {
+        let endorse = |statement| Endorsed {
+            share: SignatureShare::new(&statement, &network, &lock_share),
+            statement,
         };
-        std::future::ready(lock(&book).locked(&call.commit).map(endorse))
+        std::future::ready(lock(&book).locked(&commit).map(endorse))
     });
     let router = router.route::<ReadClock>(|_, _, _| async { Some(SystemTime::now().into()) });
     let router = router.route::<OpenAndCertify>(move |book: Shared, _, OpenAndCertify(open)| {
@@ -186,26 +178,13 @@ impl Book {
         edit(tails)
     }
 
-    /// All three nodes are taken to have the caller's commitments.
-    fn locked(&self, Commit(signed): &Commit) -> Result<(Locked, Vec<LaneBatch>), LaneError> {
-        let last = signed.last().filter(|_| self.locks).ok_or(LaneError::Frozen)?.header.statement;
-        if signed[0].header.statement.index > 0 {
+    fn locked(&self, Commit(batches): &Commit) -> Result<Locked, LaneError> {
+        let last = batches.last().filter(|_| self.locks).ok_or(LaneError::Frozen)?.header.statement;
+        if batches[0].header.statement.index > 0 {
             return Err(LaneError::Behind { next: 0 });
         }
-        if self.unlocked == Some(last.index) {
-            return Err(LaneError::Late);
-        }
-        let mut batches = Vec::from_iter(signed.iter().map(|it| LaneBatch {
-            batch: it.header.statement.batch,
-            is_last: it.header.statement.is_last,
-            commitments: [it.commits[0].statement.commitment; REPLICAS],
-        }));
-        let terms = &self.lanes[&last.lane];
-        let layout = proof::Layout::new(terms.seal.segment_bytes()).unwrap();
-        let then = |chain: Chain, next| chain.then(last.lane, &layout, next).unwrap();
-        let locked = terms.locked(batches.iter().fold(Chain::EMPTY, then));
-        batches.last_mut().unwrap().commitments[1].0[0] ^= u8::from(self.lists_falsely);
-        Ok((locked, batches))
+        let chain = Chain { batches: batches.len() as u32, headers: last.hash(), ..Chain::EMPTY };
+        Ok(self.lanes[&last.lane].locked(chain))
     }
 
     /// Every pad is taken on trust.

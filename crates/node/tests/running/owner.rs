@@ -1,7 +1,7 @@
 //! The owner's side of a lane.
 
 use proof::Batch;
-use protocol::calls::lanes::{AwaitEvidence, Evidence, KeepReceipt, MaskBatch};
+use protocol::calls::lanes::{AwaitEvidence, KeepReceipt, MaskBatch};
 use protocol::calls::witness::{LogMark, Marks};
 use protocol::threshold::SignatureShare;
 
@@ -113,12 +113,11 @@ impl Rig {
     }
 
     /// What the owner sends beside a batch, with a mark that the node has from nobody else.
-    pub(crate) fn evidence_of(&self, masked: &Masked, evidence: Evidence) -> AwaitEvidence {
+    pub(crate) fn evidence_of(&self, masked: &Masked) -> AwaitEvidence {
         let PlacedBatch { segment, batch } = masked.placed;
         let mark = LogMark { height: 7, ..LogMark::default() };
         AwaitEvidence {
             header: lock(&self.headers)[&(segment, batch.end_page())],
-            evidence,
             marks: Marks(vec![Signed::new(mark, &self.genesis.key, &self.verifier)]),
         }
     }

@@ -12,8 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use proof::CHUNK_BYTES;
-use protocol::calls::lanes::{Evidence, RecallLane};
-use protocol::calls::tails::ListHeaders;
+use protocol::calls::lanes::RecallLane;
 use protocol::calls::witness::RecallMark;
 
 use super::*;
@@ -168,10 +167,8 @@ async fn a_certificate_that_a_node_has_combined_outlasts_a_power_cut_once_it_say
     let (mut rig, root) = watched_rig().await;
     rig.book().locks = true;
     let masked = rig.mask(0, full_batch(0)).await.unwrap();
-    let (certificate, asked) = (
-        rig.receipt_of(&masked).await.certificate,
-        rig.evidence_of(&masked, Evidence::Certificate),
-    );
+    let (certificate, asked) =
+        (rig.receipt_of(&masked).await.certificate, rig.evidence_of(&masked));
     assert_eq!(rig.call(&rig.verifier, 0, asked.clone()).await, Err(NodeError::Unauthorised));
     let mut other = asked.clone();
     other.header.batch.hash.0[0] ^= 1;
@@ -185,35 +182,6 @@ async fn a_certificate_that_a_node_has_combined_outlasts_a_power_cut_once_it_say
     assert_eq!(record.last, Some(certificate));
     assert_eq!(record.lock, Some(rig.book().opened[0].lock.clone()));
     assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), asked.marks.0.first());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_lock_outlasts_a_power_cut_with_every_earlier_header_and_commitment_once_a_node_says_so()
-{
-    let (mut rig, root) = watched_rig().await;
-    // The node never gets the second batch's own lock certificate.
-    (rig.book().locks, rig.book().unlocked) = (true, Some(1));
-    let (mut listed, mut asked) = (Vec::new(), Vec::new());
-    for first_page in 0..3 {
-        let upload = Upload { segment: 0, first_page, bytes: vec![1; PAGE_BYTES].into() };
-        let masked = rig.mask(0, upload).await.unwrap();
-        let call = rig.evidence_of(&masked, Evidence::Lock);
-        assert_eq!(rig.call(&rig.owner, 0, call.clone()).await.is_ok(), first_page != 1);
-        listed.push((masked.placed.batch, [masked.commitment; 3]));
-        asked.push(call);
-    }
-    cut_power(&mut rig, &root).await;
-
-    let lane = owner::lane(0);
-    let record = rig.call(&rig.verifier, 0, RecallLane { lane, from_page: 0 }).await;
-    let lock = record.lock.unwrap();
-    assert_eq!((lock.statement.chain.batches, record.batches, record.last), (3, listed, None));
-    let headers = rig.call(&rig.owner, 0, ListHeaders(lane)).await.unwrap();
-    assert!(headers.iter().map(|it| it.statement).eq(asked.iter().map(|it| it.header)));
-    assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), asked[0].marks.0.first());
-    rig.book().is_stranded = true;
-    let shows_it = |(_, action): &(_, Action)| matches!(action, Action::ListLocked { lock: shown, .. } if **shown == lock);
-    until(async || rig.book().actions.iter().any(shows_it)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use protocol::LaneId;
-use protocol::calls::lanes::{Evidence, RecallLane};
+use protocol::calls::lanes::RecallLane;
 
 use super::*;
 
@@ -31,55 +31,4 @@ async fn a_node_shows_its_receipts_and_calls_its_record_whole_only_if_it_has_los
     let later = RecallLane { lane: later, ..recall };
     until(async || rig.call(&rig.verifier, 0, later).await.is_whole).await;
     assert!(!rig.call(&rig.verifier, 0, recall).await.is_whole);
-}
-
-fn page(first_page: u32) -> Upload {
-    Upload { segment: 0, first_page, bytes: vec![1; PAGE_BYTES].into() }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_does_not_vouch_for_a_lock_whose_commitments_are_listed_falsely() {
-    let rig = Rig::start().await;
-    (rig.book().locks, rig.book().lists_falsely) = (true, true);
-    let masked = rig.mask(0, page(0)).await.unwrap();
-    let word = rig.call(&rig.owner, 0, rig.evidence_of(&masked, Evidence::Lock)).await;
-    assert_eq!(word, Err(NodeError::NotFound));
-    assert_eq!(rig.call(&rig.owner, 0, rig.receipt_of(&masked).await).await, Ok(()));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_cannot_write_a_lock_certificate_opens_nothing() {
-    let rig = Rig::start().await;
-    let recall = RecallLane { lane: owner::lane(0), from_page: 0 };
-    until(async || rig.call(&rig.verifier, 0, recall).await.is_whole).await;
-    let folder = rig.nodes[0].config.data_dir.join("certificates-1");
-    fs::remove_dir_all(&folder).unwrap();
-    fs::write(folder, "").unwrap();
-    rig.book().locks = true;
-    let masked = rig.mask(0, page(0)).await.unwrap();
-    let word = rig.call(&rig.owner, 0, rig.evidence_of(&masked, Evidence::Certificate)).await;
-    assert!(word.is_err() && rig.book().opened.is_empty());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_has_lost_an_earlier_lock_record_does_not_call_its_record_whole() {
-    let rig = Rig::start().await;
-    let recall = RecallLane { lane: owner::lane(0), from_page: 0 };
-    until(async || rig.call(&rig.verifier, 0, recall).await.is_whole).await;
-    rig.book().locks = true;
-    let lock = async |first_page| {
-        let masked = rig.mask(0, page(first_page)).await.unwrap();
-        rig.call(&rig.owner, 0, rig.evidence_of(&masked, Evidence::Lock)).await.unwrap();
-    };
-    lock(0).await;
-    let files = fs::read_dir(rig.nodes[0].config.data_dir.join("certificates-1")).unwrap();
-    let mut paths = files.flatten().map(|it| it.path());
-    let first = paths.find(|it| it.extension().is_some_and(|it| it == "record")).unwrap();
-    lock(1).await;
-    assert!(rig.call(&rig.verifier, 0, recall).await.is_whole);
-    fs::write(&first, "rot").unwrap();
-    assert!(!rig.call(&rig.verifier, 0, recall).await.is_whole);
-    fs::remove_file(first).unwrap();
-    assert!(!rig.call(&rig.verifier, 0, recall).await.is_whole);
-    assert!(rig.call(&rig.verifier, 0, RecallLane { from_page: 1, ..recall }).await.is_whole);
 }

@@ -1,5 +1,5 @@
-//! The calls and questions of lanes. A node makes trips 2 and 4 for itself, and the owner may relay
-//! them. The owner's fifth trip is the reply to [`super::tails::CertifyBatch`].
+//! The calls and questions of lanes. Each message authenticates itself, so the owner may relay it.
+//! The fifth trip is the reply to [`super::tails::CertifyBatch`].
 
 use bytes::Bytes;
 use proof::{Batch, Commitment, Opening};
@@ -10,8 +10,8 @@ use super::verifier::Endorsed;
 use super::witness::Marks;
 use super::{asks, call};
 use crate::{
-    BatchHeader, Certified, Committed, LaneBatch, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD,
-    REPLICAS, Saved, Signed, TrafficClass,
+    BatchHeader, Certified, Committed, LaneId, LaneTerms, Locked, MAX_BATCHES_AHEAD, REPLICAS,
+    Saved, Signed, TrafficClass,
 };
 
 /// The owner announces a new lane to a node, which fetches its terms and dials the verifiers.
@@ -53,32 +53,8 @@ call!(Commit, "verifier/commit/1" => Result<Endorsed<Locked>, LaneError>,
     CLASS: TrafficClass = TrafficClass::Receipt,
     MAX_REQUEST_BYTES: usize = MAX_BATCHES_AHEAD as usize * 1024);
 
-/// Trip 2 as a node makes it for itself, which also asks for the other nodes' commitments.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CommitAndList {
-    /// The node's own.
-    pub commit: Commit,
-    /// The index of the first batch whose commitments the node has yet to sync.
-    pub first: u32,
-}
-
-/// The reply to [`CommitAndList`].
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ListedLock {
-    /// The lock share.
-    pub endorsed: Endorsed<Locked>,
-    /// From the first that was asked for to the one that is locked. It is empty if the verifier lacks
-    /// some, or if there are more than [`MAX_BATCHES_AHEAD`].
-    pub batches: Vec<LaneBatch>,
-}
-
-call!(CommitAndList, "verifier/commit-and-list/1" => Result<ListedLock, LaneError>,
-    CLASS: TrafficClass = TrafficClass::Receipt,
-    MAX_REQUEST_BYTES: usize = Commit::MAX_REQUEST_BYTES);
-
 /// Trip 4: one node's answer to a batch's first challenge. `Ok` says that it was right and in time.
-/// Only that node and the lane's owner may send it, so a receipt share shows that the node has seen
-/// the lock certificate.
+/// A wrong one counts against nobody, since anyone could have sent it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Open {
     /// The batch's own lock certificate.
@@ -100,26 +76,14 @@ pub struct OpenAndCertify(pub Open);
 call!(OpenAndCertify, "verifier/open-and-certify/1" => Result<Endorsed<Saved>, LaneError>,
     CLASS: TrafficClass = TrafficClass::Receipt);
 
-/// The owner sends this with trip 1. The reply says that the node has synced the evidence, the owner's
-/// marks and those of the signers. It is an error if the node has given up on getting it by itself.
+/// The owner sends this with trip 1. The reply is trip 6, and says what that of [`KeepReceipt`] does.
+/// It is an error if the node has given up on getting the certificate by itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AwaitEvidence {
     /// The batch's header.
     pub header: BatchHeader,
-    /// What is awaited.
-    pub evidence: Evidence,
     /// The owner's marks.
     pub marks: Marks,
-}
-
-/// What a node keeps beside a batch, so that it alone can show that the batch must stay.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Evidence {
-    /// The lock certificate, with the headers and commitments of the lane up to it. Word of this comes
-    /// with trip 4, and is enough for a receipt if every verifier gives a share.
-    Lock,
-    /// The certificate and the lock certificate, as after [`KeepReceipt`]. Word of this is trip 6.
-    Certificate,
 }
 
 call!(AwaitEvidence, "node/await-evidence/1" => Result<(), NodeError>);
@@ -143,7 +107,7 @@ pub struct KeepReceipt {
 
 call!(KeepReceipt, "node/keep-receipt/1" => Result<(), NodeError>);
 
-/// A verifier that may have lost votes asks one of a lane's nodes what may have a receipt.
+/// A verifier that may have lost votes asks one of a lane's nodes what has a receipt.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RecallLane {
     /// The lane.
@@ -152,7 +116,7 @@ pub struct RecallLane {
     pub from_page: u32,
 }
 
-call!(RecallLane, "node/recall-lane/1" => LaneRecord, MAX_REPLY_BYTES: usize = 2 << 20);
+call!(RecallLane, "node/recall-lane/1" => LaneRecord);
 
 /// What one node's disk has of a lane, beyond the ledger's batches.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -161,9 +125,9 @@ pub struct LaneRecord {
     pub is_whole: bool,
     /// The certificate of the last batch that has one.
     pub last: Option<Certified<Saved>>,
-    /// The lock certificate of the last of `batches`.
+    /// That batch's lock certificate.
     pub lock: Option<Certified<Locked>>,
-    /// In order and with no gap, the batches whose three commitments the node knows.
+    /// In order, the batches up to that one whose three commitments the node knows.
     pub batches: Vec<(Batch, [Commitment; REPLICAS])>,
 }
 

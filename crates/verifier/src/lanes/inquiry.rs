@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 
 use protocol::calls::lanes::LaneRecord;
-use protocol::{
-    Chain, Contents, LaneBatch, LaneTerms, LockedBatches, MAX_BATCHES_AHEAD, NetworkKey, PublicKey,
-};
+use protocol::{Chain, Contents, LaneBatch, LaneTerms, LockedBatches, NetworkKey, PublicKey};
+
+use super::checks::layout;
 
 /// One node's record, with its signatures checked.
 pub(super) struct Testimony {
     is_whole: bool,
-    /// Where the last batch ends that may have a receipt.
+    /// Where the last batch ends that is shown to have a receipt.
     end_page: u32,
     /// What takes the ledger there, if the node knows every batch on the way.
     advance: Option<LockedBatches>,
@@ -18,27 +18,26 @@ pub(super) struct Testimony {
 
 impl Testimony {
     /// `from` is the ledger's chain at the time of the question. This takes a few milliseconds.
-    ///
-    /// A lock certificate counts only with the batches that lead to it. It may have no receipt, and
-    /// then nobody else need ever bring it to the ledger.
     pub(super) fn check(
         network: &NetworkKey,
         terms: &LaneTerms,
         from: Chain,
         record: LaneRecord,
     ) -> Self {
-        let certified = record.last.as_ref().and_then(|last| {
-            let Contents::Batch(placed) = last.statement.contents else { return None };
-            let lane = (last.statement.sector, placed.segment);
-            (lane == (terms.id.sector, terms.id.segment) && last.is_genuine(network))
-                .then(|| placed.batch.end_page())
-        });
+        let silent = Self { is_whole: record.is_whole, end_page: 0, advance: None };
+        let Some(last) = &record.last else { return silent };
+        let placed = match last.statement.contents {
+            Contents::Batch(placed)
+                if (last.statement.sector, placed.segment)
+                    == (terms.id.sector, terms.id.segment)
+                    && last.is_genuine(network) =>
+            {
+                placed
+            }
+            _ => return Self { is_whole: false, ..silent },
+        };
         let advance = advance(network, terms, from, &record);
-        let locked = advance.as_ref().and_then(|it| Some(it.batches.last()?.batch.end_page()));
-        let is_sound = certified.is_some() == record.last.is_some()
-            && locked.is_some() == record.lock.is_some();
-        let end_page = certified.max(locked).unwrap_or_default();
-        Self { is_whole: record.is_whole && is_sound, end_page, advance }
+        Self { end_page: placed.batch.end_page(), advance, ..silent }
     }
 }
 
@@ -49,15 +48,20 @@ fn advance(
     from: Chain,
     record: &LaneRecord,
 ) -> Option<LockedBatches> {
-    let lock = record.lock.as_ref()?;
+    let (lock, layout) = (record.lock.as_ref()?, layout(terms));
     let end = lock.statement.chain;
     let batches = Vec::from_iter(record.batches.iter().map(|&(batch, commitments)| LaneBatch {
         batch,
         is_last: end.is_last && batch.first_page.checked_add(batch.pages) == Some(end.end_page),
         commitments,
     }));
-    let is_right = terms.leads_to(from, &batches, &lock.statement) && lock.is_genuine(network);
-    is_right.then_some(LockedBatches { first: from.batches, batches, lock: lock.signature })
+    (1..=protocol::MAX_BATCHES_AHEAD as usize).contains(&batches.len()).then_some(())?;
+    let chain = batches.iter().try_fold(from, |chain, next| chain.then(terms.id, &layout, next))?;
+    (terms.locked(chain) == lock.statement && lock.is_genuine(network)).then_some(LockedBatches {
+        first: from.batches,
+        batches,
+        lock: lock.signature,
+    })
 }
 
 #[derive(Default)]
@@ -92,15 +96,9 @@ impl Inquiry {
             && (self.has_whole_record || awaited.all(|node| self.has_heard(&node)))
     }
 
-    /// The batches that may have receipts and that this chain lacks, if one vote can hold them.
+    /// The batches with receipts that this chain lacks.
     pub(super) fn advance(&self, ledger: &Chain) -> Option<LockedBatches> {
-        let LockedBatches { first, batches, lock } = self.advance.as_ref()?;
-        let lacking = batches.get(ledger.batches.checked_sub(*first)? as usize..)?;
-        (1..=MAX_BATCHES_AHEAD as usize).contains(&lacking.len()).then(|| LockedBatches {
-            first: ledger.batches,
-            batches: lacking.to_vec(),
-            lock: *lock,
-        })
+        self.advance.clone().filter(|it| (it.first..it.end()).contains(&ledger.batches))
     }
 }
 

@@ -1,7 +1,6 @@
 //! What one verifier knows of one lane.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -222,14 +221,14 @@ impl LaneVotes {
     /// Our highest lock certificate with the batches that the ledger lacks. There is none either while
     /// the ledger is short of a chain that we once skipped to, or of the one that we locked from.
     fn beyond(&self, ledger: &Chain) -> Option<LockedBatches> {
-        let (last, lock) = self.highest.filter(|&(index, _)| index >= ledger.batches)?;
-        let batches = self.listed(ledger.batches..last + 1)?;
-        Some(LockedBatches { first: ledger.batches, batches, lock })
-    }
-
-    /// The ledger takes a longer list for a forgery.
-    pub(super) fn listed(&self, indices: Range<u32>) -> Option<Vec<LaneBatch>> {
-        (indices.len() <= MAX_BATCHES_AHEAD as usize).then_some(())?;
-        indices.map(|index| Some(self.locked.get(&index)?.0)).collect()
+        // The ledger takes a longer vote for a forgery.
+        let one_vote = ledger.batches..ledger.batches + MAX_BATCHES_AHEAD;
+        let (last, lock) = self.highest.filter(|(index, _)| one_vote.contains(index))?;
+        let batches = (ledger.batches..=last).map(|index| Some(self.locked.get(&index)?.0));
+        Some(LockedBatches {
+            first: ledger.batches,
+            batches: batches.collect::<Option<_>>()?,
+            lock,
+        })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Only a lane's owner and its three nodes witness its latest receipt, so no share of all nodes is sure
 //! to include one. A tip that lacked such a batch could close the lane without it. So we ask those
-//! nodes for their marks and their evidence, and bring the ledger any locked batch that it lacks.
+//! nodes for their marks and their receipts, and bring the ledger any receipt that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Instant;
@@ -34,7 +34,7 @@ pub(super) async fn doubt_unclosed_lanes(shared: &Shared) {
 }
 
 /// Returns once no tip is withheld. All of a lane's nodes are asked, and one whole record is enough,
-/// since each node has synced the evidence of every batch that was acknowledged.
+/// since each node has synced the certificate of every batch that was acknowledged.
 pub(super) async fn hear_their_nodes(shared: &Shared) {
     let (mut inquiries, mut marked) = (BTreeMap::<LaneId, Inquiry>::new(), HashSet::new());
     let (mut warned, mut has_asked) = (Instant::now(), false);

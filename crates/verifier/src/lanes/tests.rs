@@ -12,9 +12,6 @@ use protocol::calls::tails::CertifyBatch;
 use protocol::threshold::SignatureShare;
 use protocol::*;
 
-use protocol::calls::lanes::LaneRecord;
-
-use super::inquiry::{Inquiry, Testimony};
 use super::{Change, Commits, GenuineLock, Record, Voter};
 
 const LANE: LaneId = LaneId { sector: SectorId(0), segment: 0 };
@@ -530,40 +527,4 @@ fn a_batch_waits_while_the_ledger_shows_all_three_of_its_nodes_failing() {
     assert_eq!(world.commit(&sent.signed), Err(LaneError::Pending));
     ledger::synthetic::set_silence(&mut world.ledger, LANE.sector, 0, 0);
     assert_eq!(world.commit(&sent.signed), Ok(sent.chain));
-}
-
-#[test]
-fn only_a_node_itself_and_the_owner_may_send_its_openings() {
-    let mut world = World::new();
-    let sent = world.locked(Chain::EMPTY, 1);
-    let challenge = world.voters[0].first_challenge(&world.terms().locked(sent.chain)).unwrap();
-    let may_send = |sender| challenge.check_sender(&key(sender).public(), 1).is_ok();
-    assert_eq!([FIRST_NODE + 1, OWNER, FIRST_NODE, 0].map(may_send), [true, true, false, false]);
-}
-
-#[test]
-fn a_recalled_lock_holds_back_a_tip_only_with_the_batches_that_lead_to_it() {
-    let mut world = World::new();
-    let first = world.locked(Chain::EMPTY, 1);
-    let second = world.locked(first.chain, 2);
-    let (terms, lock) = (world.terms(), world.certificate(&second));
-    let listed = world.voters[0].listed(0, &lock.statement).unwrap();
-    let hear = |batches: &[LaneBatch]| {
-        let batches = batches.iter().map(|it| (it.batch, it.commitments)).collect();
-        let record = LaneRecord { is_whole: true, last: None, lock: Some(lock.clone()), batches };
-        let mut inquiry = Inquiry::default();
-        let said = Testimony::check(&world.network(), &terms, Chain::EMPTY, record);
-        inquiry.hear(terms.nodes[0].peer.key, said);
-        inquiry
-    };
-    let awaiting = |count| terms.nodes.iter().map(|it| it.peer.key).take(count);
-    let (whole, partial) = (hear(&listed), hear(&listed[1..]));
-    assert!(!whole.allows_tip(awaiting(3), first.chain.end_page));
-    assert!(whole.allows_tip(awaiting(3), second.chain.end_page));
-    assert!(partial.allows_tip(awaiting(1), 0) && !partial.allows_tip(awaiting(3), u32::MAX));
-
-    world.advance(&first);
-    let lacking = whole.advance(&first.chain).unwrap();
-    world.execute(3, Action::Vote(Vote::Advance(LANE, lacking)));
-    assert_eq!(world.ledger.lane(LANE).unwrap().chain, second.chain);
 }

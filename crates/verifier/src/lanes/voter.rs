@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use ledger::{Lane, Ledger};
 use protocol::calls::lanes::LaneError;
 use protocol::calls::tails::CertifyBatch;
-use protocol::{LaneBatch, LaneId, Locked, MAX_BATCHES_AHEAD, PublicKey, Saved, Vote};
+use protocol::{LaneId, Locked, MAX_BATCHES_AHEAD, PublicKey, Saved, Vote};
 
 use super::checks::{Commits, FirstChallenge, Passed};
 use super::lane::{LaneVotes, Record};
@@ -114,11 +114,6 @@ impl Voter {
             Some(chain) if chain.headers == wanted.hash() => Ok(lane.terms.locked(chain)),
             _ => Err(self.lanes[&id].why_unlocked(commits, limit)),
         }
-    }
-
-    /// The batches from index `first` to the last that is `locked`, if we have them and they are few.
-    pub fn listed(&self, first: u32, locked: &Locked) -> Option<Vec<LaneBatch>> {
-        self.lanes.get(&locked.lane)?.listed(first..locked.chain.batches)
     }
 
     /// What the nodes must answer if this statement has a lock certificate.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
-use protocol::calls::lanes::{Commit, CommitAndList, LaneError, ListedLock, Open, OpenAndCertify};
+use protocol::calls::lanes::{Commit, LaneError, Open, OpenAndCertify};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::Endorsed;
 use protocol::threshold::SignatureShare;
@@ -67,16 +67,6 @@ pub(super) async fn commit(
     desk.endorse_once_synced(&ration, head, statement).await.ok_or(LaneError::Abstains)
 }
 
-pub(super) async fn commit_and_list(
-    desk: Arc<Desk>,
-    caller: PublicKey,
-    call: CommitAndList,
-) -> Result<ListedLock, LaneError> {
-    let endorsed = commit(desk.clone(), caller, call.commit).await?;
-    let batches = desk.shared.lanes.step(|voter| voter.listed(call.first, &endorsed.statement));
-    Ok(ListedLock { endorsed, batches: batches.unwrap_or_default() })
-}
-
 pub(super) async fn open_and_certify(
     desk: Arc<Desk>,
     caller: PublicKey,
@@ -105,7 +95,6 @@ async fn count_openings(
         .wait_in_lane(&ration, locked.lane.sector, challenge)
         .await
         .ok_or(LaneError::Pending)??;
-    challenge.check_sender(&caller, call.seat)?;
     let asked = challenge.batch();
     // The turn comes first, or a caller with a long queue would hold up the others at the cache.
     let _turn = ration.working.acquire().await;

@@ -114,7 +114,6 @@ pub(crate) fn router(
         .route(submit)
         .route(certify)
         .route(lanes::commit)
-        .route(lanes::commit_and_list)
         .route(lanes::open)
         .route(lanes::open_and_certify)
         .route(lanes::certify_batch)

@@ -1,5 +1,4 @@
-//! A lying verifier in lanes. It signs every fork, checks no opening, lists false commitments, and
-//! hides what it has signed.
+//! A lying verifier in lanes. It signs every fork, checks no opening, and hides what it has signed.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -8,9 +7,7 @@ use std::time::Duration;
 use daemon::lock;
 use net::Router;
 use proof::{Batch, Commitment, DataRoot};
-use protocol::calls::lanes::{
-    Commit, CommitAndList, LaneError, ListedLock, Open, OpenAndCertify, SignedBatch,
-};
+use protocol::calls::lanes::{Commit, LaneError, Open, OpenAndCertify, SignedBatch};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::Endorsed;
 use protocol::threshold::SignatureShare;
@@ -48,13 +45,6 @@ pub(super) fn routes(router: Router<Shared>) -> Router<Shared> {
         .route::<Commit>(|plot: Shared, _, Commit(batches)| async move {
             let last = batches.last().ok_or(LaneError::Invalid)?;
             until(&plot, |plot| plot.lock_share(last)).await
-        })
-        .route::<CommitAndList>(|plot: Shared, _, call: CommitAndList| async move {
-            let last = call.commit.0.last().ok_or(LaneError::Invalid)?;
-            let endorsed = until(&plot, |plot| plot.lock_share(last)).await?;
-            let BatchHeader { batch, is_last, .. } = last.header.statement;
-            let invented = LaneBatch { batch, is_last, commitments: [Commitment([7; 32]); _] };
-            Ok(ListedLock { endorsed, batches: vec![invented] })
         })
         .route::<Open>(|_, _, _| async { Ok(()) })
         .route::<OpenAndCertify>(|plot: Shared, _, OpenAndCertify(open)| async move {

@@ -4,14 +4,13 @@
 //! the first sector that the node had not been listed for when it began this folder of certificates.
 //! It lies in that folder, so that both are lost together.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 
 use protocol::calls::lanes::LaneRecord;
-use protocol::{ReplicaId, SectorId};
+use protocol::{MAX_BATCHES_AHEAD, ReplicaId, SectorId};
 
-use super::{BatchKey, BatchStore, LockRecord};
+use super::BatchStore;
 use crate::masked::file;
 
 const HORIZON_FILE: &str = "horizon.1";
@@ -35,31 +34,23 @@ impl BatchStore {
         }
     }
 
-    /// The evidence for this copy's batches from a page on. The verifier checks the signatures.
+    /// The receipts of this copy's batches from a page on. The verifier checks the signatures.
     pub(crate) fn lane_record(&self, copy: ReplicaId, segment: u32, from_page: u32) -> LaneRecord {
-        let mut keys = Vec::from_iter(self.in_segment(copy, segment).into_iter().map(|it| it.key));
-        keys.retain(|key| key.placed.batch.first_page >= from_page);
-        let mut is_whole = self.has_all_of(copy.sector);
-        let (mut commitments, mut last, mut recorded) = (HashMap::new(), None, 0);
-        for (count, key) in (1..).zip(&keys) {
-            is_whole &= !self.has_illegible_evidence(key);
-            if let Some(LockRecord { batches, .. }) = self.lock_record(key) {
-                commitments.extend(batches.iter().map(|(it, all)| (it.statement.batch, *all)));
-                recorded = count;
-            }
-            if let Some(certificate) = self.certificate(key) {
-                let all = certificate.statement.replicas.map(|it| it.commitment);
-                commitments.insert(key.placed.batch, all);
-                last = Some(certificate);
-            }
+        let mut record = LaneRecord { is_whole: self.has_all_of(copy.sector), ..<_>::default() };
+        let held = self.in_segment(copy, segment).into_iter().map(|it| it.key);
+        for key in held.filter(|key| key.placed.batch.first_page >= from_page) {
+            let Some(certificate) = self.certificate(&key) else {
+                let file = daemon::lock(&self.index).files.get(&key).cloned();
+                let path = file.map(|it| self.certificate_path(&it.path));
+                record.is_whole &= path.is_some_and(|it| matches!(it.try_exists(), Ok(false)));
+                continue;
+            };
+            let commitments = certificate.statement.replicas.map(|it| it.commitment);
+            record.batches.push((key.placed.batch, commitments));
+            (record.last, record.lock) = (Some(certificate), self.lock_certificate(&key));
         }
-        let known = |key: &BatchKey| Some((key.placed.batch, *commitments.get(&key.placed.batch)?));
-        let mut batches = Vec::from_iter(keys.iter().map_while(known));
-        let lock_of = |at: usize| Some((at + 1, self.lock_certificate(&keys[at])?));
-        let (locked, lock) = (0..batches.len()).rev().find_map(lock_of).unzip();
-        batches.truncate(locked.unwrap_or_default());
-        // A record beyond a gap was written after one that is now lost.
-        LaneRecord { is_whole: is_whole && recorded <= batches.len(), last, lock, batches }
+        record.batches.truncate(MAX_BATCHES_AHEAD as usize);
+        record
     }
 
     /// Whether every batch that the node ever took in this sector's unclosed lane is in the index.
