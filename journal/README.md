@@ -487,3 +487,4 @@ These are fixed, or went with the code that had them:
 - [Receipts that waited for BBR, and long batches](receipts-and-tcp.md)
 - [A receipt in six trips, and why not five](five-trips.md)
 - [`put` and `get` of one large file, and of many small ones](one-file-and-many.md)
+- [Receipts while a node or a region fails](receipts-under-failures.md)

@@ -55,6 +55,8 @@ Striping wins only for a message that overflows one send buffer of 16 MiB, and l
 - A long body was handed to HTTP/2 64 KiB at a time, and at most 128 KiB could wait in the socket. Both now grow with the link's speed.
 - HTTP/2's window for one call was 16 MiB, just less than a segment with its header. It is now 48 MiB.
 
+We did not time these by themselves. In a profile afterwards, no function of the transport but the cipher took over 0.4% of a gateway or a verifier. Encoding and decoding a long body still copy it once each.
+
 ## Offered sockets
 
 A peer that takes no offered sockets answers one with a TLS alert. Any byte counted as acceptance, so the verifier dialled again after 250 ms. Only the start of a handshake now counts, and anything else backs off to 16 s.
