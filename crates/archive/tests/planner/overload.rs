@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use archive::admission::{Admission, Decision, Put};
+use archive::admission::{Admission, Decision, MAX_WAIT_FOR_REFUSAL, Put};
 
 use super::*;
 
@@ -69,12 +69,16 @@ fn offered_twice_what_nodes_can_seal_the_excess_is_refused_promptly() {
     let segments_per_second = 12.0 * 16.0 / 3.0 / shape.sealing.as_secs_f64();
     let sealable_bytes = segments_per_second * 120.0 * shape.profile.segment_bytes() as f64;
     let load = steady(LAB, 2.0 * sealable_bytes / 120.0 / 1e5, SMALL_FILES, seconds(120));
-    let (sealing, (run, refused)) = (shape.sealing, admitted(shape, load));
+    let (run, refused) = admitted(shape, load);
     let goodput = run.saved_bytes() as f64 / sealable_bytes;
     let longest = refused.iter().map(|it| it.1).max().unwrap();
     println!("{goodput:.2} of the limit; {} refused, within {longest:.2?}", refused.len());
-    assert!(longest <= seconds(5) && goodput >= 0.75);
-    assert!(run.p99(LAB) <= sealing, "a file waited for more than the next pads");
+    assert!(longest <= MAX_WAIT_FOR_REFUSAL && goodput >= 0.75);
+    let first_refusal = refused.iter().map(|(file, waited)| file.arrives + *waited).min().unwrap();
+    assert!(refused.iter().all(|it| it.0.arrives <= first_refusal || it.1.is_zero()));
+    run.p99(LAB);
+    let slowest = *run.times(LAB, Ok(())).last().unwrap();
+    assert!(slowest <= seconds(10), "a file waited for more than the next pads");
 }
 
 #[test]
