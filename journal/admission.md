@@ -49,7 +49,7 @@ No light tenant ran beside them. It would have waited too, since the nodes took 
 
 **The cost.** A put that is in is never shed, so where pads come back in lumps it waits for the next lump. On a network whose pads all return every 12 s, small files of a flood waited up to 9 s, where shedding had bounded that at 2 s. Only those beyond 256 open could be shed, though.
 A light tenant's files of 1 to 16 MiB may now take the reserve of pads, as its small ones could. Its larger files still wait their turn.
-A client that gives up while it is in line has sent nothing that its retry could join. The first 16 never wait there, which covers the AWS CLI.
+A client that gives up while it is in line has sent nothing that its retry could join. An independent tester, a model, saw that the AWS CLI could then go to the back of a long line for ever, behind a colleague's s5cmd. So a put that has waited 20 s goes in, and waits in the spool.
 
 **The memory is not given back yet.** After the first run, the allocator was asked to collect in a debugger, and returned 0.7 GB from one thread and 1.1 GB from all. So the gateway now asks by itself, but it still kept 1.6 GB twenty seconds after the second run.
 With `MIMALLOC_ALLOW_THP=0`, a shorter run fell from 1.8 to 0.9 GB, so huge pages that are partly in use seem to hold about half. The rest was not explained.

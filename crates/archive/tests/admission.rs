@@ -169,6 +169,17 @@ fn a_retry_waits_a_repeat_goes_in_and_all_is_forgiven_after_the_overload() {
 }
 
 #[test]
+fn a_put_behind_a_long_line_gets_in_while_its_client_is_still_there() {
+    let mut gateway = Gateway::new();
+    gateway.run(1, 1.0, true, |_, open| 256 - open);
+    assert_eq!(gateway.add_new(HEAVY, MB), None);
+    gateway.run(18, 1.0, true, |_, _| 0);
+    assert!(gateway.inside.len() <= 17);
+    gateway.run(3, 1.0, true, |_, _| 0);
+    assert_eq!((gateway.inside.len(), gateway.refused.len()), (gateway.open.len(), 0));
+}
+
+#[test]
 fn a_tenant_s_small_files_do_not_wait_behind_its_large_ones() {
     let mut gateway = Gateway::new();
     gateway.admission.note_short_of_pads(Duration::ZERO);

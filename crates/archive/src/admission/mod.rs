@@ -53,6 +53,9 @@ const PATIENCE_AT_WORK: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Pads come back in lumps, which may be this far apart.
 const MEMORY: Duration = Duration::from_secs(30);
+/// A put that has waited this long goes in whatever its window holds. Stock clients give up after 60 s,
+/// and a retry can join only a put whose body has been read. Otherwise each would go to the back.
+const MAX_WAIT_FOR_WINDOW: Duration = Duration::from_secs(20);
 /// A tenant is alone once no other has sent a request for this long.
 const ALONE_AFTER: Duration = Duration::from_secs(10);
 /// Beside other tenants, floods get one put in this many times the gateway's lag, and 50 a second at
@@ -336,7 +339,10 @@ impl Admission {
                     FEW_BYTES.max(if is_sealing || is_overloading { 0 } else { left_bytes });
                 let window_bytes = least_bytes.max(line.lately_saved_bytes(now) as u64);
                 let has_few = line.inside < FEW_PUTS && !(is_sealing && is_overloading);
-                !has_few && line.inside_bytes >= window_bytes
+                let is_overdue = |it: &Ticket| self.open[it].arrived + MAX_WAIT_FOR_WINDOW <= now;
+                !has_few
+                    && line.inside_bytes >= window_bytes
+                    && !line.waiting.first().is_some_and(is_overdue)
             }
         };
         if is_full {
