@@ -38,6 +38,8 @@ Eight nodes across regions shared 12 cores of a busy machine, with a seal of one
 
 The first two runs' calm figures differ by noise alone, so a single p99 is good to about 0.1 s. In the third run the flood was about five times what the nodes could decode.
 
+Half of a real day, for 40 s on the same cores, had a p99 read of 0.75 s with none refused. That was a development build with the other changes of this release. Its files were too new to have unsealed copies.
+
 ## Wrong guesses
 
 We expected the flood to be refused. With one round and a file of 100 segments it was not: reads that wait come to share their decodes, so the nodes served 750 reads a second with about 320 decodes. Even with a fifth of the cores they refused nothing. Refusals need more segments than a line has places.

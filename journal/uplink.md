@@ -35,3 +35,13 @@ A test in `tests/network/hostile.rs` floods a node through a relay, so that it n
 
 **What is left.** A peer that acknowledges bytes before it has them can make TCP overrun any link, and a flood of small requests or handshakes is still [the operator's to stop](../docs/design/protocol.md#what-is-not-proved).
 Two principals whose readers stall can delay other readers by 5 s at a time. They cannot delay proofs or inspections.
+
+## Opening the window sooner
+
+The window was measured over a whole period, so it doubled once in 185 ms between regions, and any run of short replies brought it back to 192 KiB. By arithmetic, a reply of 11 MB then needs 0.9 s.
+A first `get` of a sealed file of 1.6 GB ran at 317 MB/s, and a second read of it with `curl` at 681 MB/s, in one run on 12 cores of a busy machine. That pointed at the ramp, although the two clients differ too.
+
+The window is now twice what half a period delivered, and it shrinks only if that half failed to deliver what was waiting at its start. A full link holds the same queue as before.
+A download also asks for more than its first two segments as soon as a reply arrives at 4.2 MB/s, where it used to wait for that reply's end.
+
+We have not measured what either change gains by itself. The only runs with them were of a development build, which read the file at 273 to 580 MB/s and cannot be compared with a release.
