@@ -113,7 +113,10 @@ async fn open(party: Party, _: PublicKey, ShowLock(lock): ShowLock) -> Result<Op
         return Err(NodeError::Disk);
     }
     let nodes = party.world.borrow().sectors[&lock.statement.lane.sector].nodes.clone();
-    let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
+    let is_impostor = |key| party.world.borrow().conduct_of(key) == Conduct::Impostor;
+    let other = nodes.iter().position(|node| node.key != party.key && is_impostor(&node.key));
+    let own = nodes.iter().position(|node| node.key == party.key);
+    let seat = other.filter(|_| is_impostor(&party.key)).or(own).ok_or(NodeError::NotFound)?;
     Ok(Open { lock, seat: seat as u8, openings: Vec::new() })
 }
 

@@ -28,6 +28,8 @@ pub enum Conduct {
     Evasive,
     /// A node that answers a first challenge, and cannot keep the certificate.
     Forgetful,
+    /// A node that answers the relay with the openings of the other such node in its lane.
+    Impostor,
     /// A node that takes appends, and serves no reads.
     Hoarding,
     /// A node that refuses labs' reads as overloaded, unless they are patient.

@@ -242,7 +242,8 @@ impl Driver {
             let deadline = self.network.genesis().profile.deadline();
             let reply = self.network.client().call(&to.nodes[seat], &show, deadline).await;
             let opened = match reply {
-                Ok(Ok(open)) => {
+                // A node could otherwise open for a peer that has not seen the lock certificate.
+                Ok(Ok(open)) if usize::from(open.seat) == seat => {
                     self.tell(Event::Relayed(*id));
                     self.network.open_batch(terms, &open).await
                 }

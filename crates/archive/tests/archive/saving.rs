@@ -358,3 +358,15 @@ async fn nodes_that_get_a_certificate_by_themselves_need_none_brought_but_are_ea
         () = until(|| saved_batches(&rig) > before + 1) => {}
     }
 }
+
+#[tokio::test]
+async fn the_relay_takes_no_node_s_openings_for_another() {
+    let rig = Rig::ready(3).await;
+    let nodes = rig.standin.world.borrow().nodes.clone();
+    rig.standin.change(|world| (world.holds_seals, world.needs_relay) = (true, true));
+    nodes[..2].iter().for_each(|node| rig.standin.direct(node, Conduct::Impostor));
+    tokio::select! {
+        saved = rig.save("file", b"bytes") => panic!("it relayed them: {:?}", saved.err()),
+        () = until(|| saved_batches(&rig) > 1) => {}
+    }
+}

@@ -1,4 +1,4 @@
-//! The calls and questions of lanes. Each message authenticates itself, so the owner may relay it.
+//! The calls and questions of lanes. The owner may relay what nodes and verifiers send each other.
 //! The fifth trip is the reply to [`super::tails::CertifyBatch`].
 
 use bytes::Bytes;
@@ -54,7 +54,8 @@ call!(Commit, "verifier/commit/1" => Result<Endorsed<Locked>, LaneError>,
     MAX_REQUEST_BYTES: usize = MAX_BATCHES_AHEAD as usize * 1024);
 
 /// Trip 4: one node's answer to a batch's first challenge. `Ok` says that it was right and in time.
-/// A wrong one counts against nobody, since anyone could have sent it.
+/// Only that node and the lane's owner may send it, so a receipt share shows that the node has seen
+/// the lock certificate.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Open {
     /// The batch's own lock certificate.

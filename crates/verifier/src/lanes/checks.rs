@@ -87,6 +87,11 @@ impl FirstChallenge {
         CertifyBatch { sector: self.terms.id.sector, placed: self.terms.id.place(self.batch.batch) }
     }
 
+    /// A node's peers can compute its openings, and could so earn a receipt that it knows nothing of.
+    pub fn check_sender(&self, sender: &PublicKey, seat: u8) -> Result<(), LaneError> {
+        require(*sender == self.terms.owner || self.terms.seat_of(sender) == Some(seat.into()))
+    }
+
     /// Checks the openings that the batch's own lock certificate picks.
     pub fn check(
         &self,

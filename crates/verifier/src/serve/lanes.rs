@@ -95,6 +95,7 @@ async fn count_openings(
         .wait_in_lane(&ration, locked.lane.sector, challenge)
         .await
         .ok_or(LaneError::Pending)??;
+    challenge.check_sender(&caller, call.seat)?;
     let asked = challenge.batch();
     // The turn comes first, or a caller with a long queue would hold up the others at the cache.
     let _turn = ration.working.acquire().await;
