@@ -9,7 +9,7 @@ use std::sync::Arc;
 use client::CertifyBatchError;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::lanes::{SignedBatch, TermsOf};
+use protocol::calls::lanes::{LaneError, SignedBatch, TermsOf};
 use protocol::calls::question::{BalanceOf, ConfirmLease, LeaseConfirmation, Locate, Now};
 use protocol::calls::report::{GetStatus, VerdictsOf};
 use protocol::calls::tails::Uncertified;
@@ -45,6 +45,8 @@ async fn append(rig: &Rig, nodes: &[Arc<Node>]) -> Result<Certified<Saved>, Cert
         commits: nodes.iter().map(|node| node.mask(lane.replica(seat_of(node)), &header)).collect(),
     };
     let lock = lab.lock_batch(&terms, |_| vec![signed.clone()], 0).await.unwrap();
+    let of_a_peer = nodes[0].open(&terms, seat_of(&nodes[0]), lock.clone());
+    assert_eq!(nodes[1].network.open_batch(&terms, &of_a_peer).await, Err(LaneError::Invalid));
     let open = async |node: &Arc<Node>| {
         lab.open_batch(&terms, &node.open(&terms, seat_of(node), lock.clone())).await
     };
