@@ -1,6 +1,6 @@
 # A receipt in six trips, and why not five
 
-*This page describes the code at 82ac9889.* We kept six trips. [The patch](patches/five-trips.patch) has five, with their model and planted bugs.
+*This page describes the code at 82ac9889.* We kept six trips. [The patch](patches/five-trips.patch) has five, with their model and planted bugs. Its last change, which waits for all three nodes, was never compiled.
 
 **The problem.** Two fixes had the gateway take each certificate to the batch's three nodes before it answered: [one for rebuilds](bug-certificate-was-not-on-the-nodes.md), and [one for rollbacks](bug-late-witness-of-a-lane.md). That made seven one-way trips, and raised a small file's median from 0.24 to 0.33 s across regions.
 A stock client keeps ten requests open, so the same trips set how fast it saves a folder.
@@ -26,6 +26,8 @@ With five trips, `aws s3 sync` saved 36.8 small files a second on the same netwo
 A verifier answers a node's openings with its share, so each node combines the certificate while the gateway does. It answers a call that the gateway sent with the batch. The same evidence is on the same disks before the lab is answered.
 Verifiers sign each share once for all four callers.
 
+A node makes the same five syncs for a batch as before, and the gateway the same number of calls. A node needs verifiers of this release, or else every batch takes the relay. Nodes and gateways of release 0.2.1 work with those of this release, in seven trips.
+
 ## Five trips
 
 The certificate first exists at trip 5, so no node can have it before an answer at that trip. Two things stand in for it. Every verifier has signed, so any 2f+1 can sign again. And each node has synced its lock certificate with the lane's headers and commitments, which is all that a stranded lane, a rebuild from a backup, or a verifier that was rolled back needs.
@@ -45,20 +47,19 @@ To those verifiers, the past looks like one in which the openings never came. So
 | One file for each lane | It would save a folder's sync for each batch. But evidence would no longer be deleted, copied and moved with its batch |
 | Four trips, with the owner's header as the commitment | A node could see its challenge before it signs, and a lock certificate would no longer show that the nodes have the bytes |
 
-**Two older holes are closed for batches that need no relay.** Both took more than f failed verifiers. A peer could open a batch for a node that had never seen its lock certificate, and verifiers could be rolled back just before the answer. Now only a node and the lane's owner can send its openings, and the node writes its record first.
-The second hole remains for a relayed batch, and the model has a test that shows it. The gateway's own marks still expose that rollback.
-
 ## The model
 
-`tools/sim/tests/model_of_a_receipt.rs` has three honest verifiers, a liar, one honest node, a fork, and two batches in flight. Its four passing searches have 51,000 to 1,235,000 states, and the whole file takes about 10 s on three threads.
-It leaves out marks, so it is harsher than the code. It also leaves out deadlines, rolled-back blocks, and snapshots with memory, after which no verifier asks the nodes.
+`tools/sim/tests/model_of_a_receipt.rs` has three honest verifiers, a liar, one honest node, a fork, and two batches in flight. Its three passing searches have 37,000 to 226,000 states, and the whole file takes about a second. It leaves out deadlines and rolled-back blocks.
+It now has verifiers that do not hear the node, and then finds the loss in five trips. It refutes seven other broken rules. `tools/sim/receipt-bugs` plants them in the code as eight patches, each of which names the test that catches it. We compiled all eight into one build behind a switch, and each failed its test.
 
-It refutes eight broken rules. `tools/sim/receipt-bugs` plants those and five more in the code, and each patch names the test that catches it. We compiled all 13 into one build behind a switch, and each failed its test.
+It also shows two holes that seven trips had, both of which take more than f failed verifiers.
 
-## What it costs elsewhere
+- A peer could open a batch for a node that had never seen its lock certificate. Now only a node and the lane's owner can send its openings.
+- Verifiers can be rolled back just before the answer. Only the gateway's own marks expose that. Five trips closed this hole for batches that need no relay, so they were not weaker in every way.
+
+## What five trips would cost elsewhere
 
 - A node makes seven syncs for a batch, where it made five. Only the batch's own is on the path of five trips, unless the others take longer than a trip.
 - The gateway makes two calls to each node in place of one.
 - A verifier that has rebooted can get a batch kept, and so paid for, that was locked and then failed its first challenge. A liar always could.
 - A node that cannot write a lock certificate now sends no openings. Its batch would have failed a trip later.
-- Nodes need verifiers of this release, or else every batch takes the relay. A gateway works with nodes of release 0.2.1, and they with it, in seven trips.
