@@ -44,6 +44,6 @@ One run of `cargo xtask wan small` had seven faults of 6.5 s, 13 s apart. Its bu
 | a node | 0.90 | 0.59 | 0.76 | |
 | a region | 1.22 | 0.68 | | 0.99 |
 
-**What we had missed.** The paused region came 26 s after another had been hidden. Every lane outside it had a node with strikes from that, so batches tried lane after lane in the region that was down. A lane that is failing now is therefore used last, and small files avoid a late node's whole region. That change has run only on virtual time.
+**What we had missed.** The paused region came 26 s after another had been hidden. Every lane outside it had a node with strikes from that, so batches tried lane after lane in the region that was down. A lane that is failing now is therefore used last, and small files avoid a late node's whole region. On virtual time that took the worst p99 of such a second failure from 0.68 to 0.46 s. It has not run on real processes.
 
 The slowest files in that run were in batches that all three nodes had signed just before the failure. They go elsewhere only once a later batch is late, which adds their age to the wait.

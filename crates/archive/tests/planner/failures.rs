@@ -57,6 +57,6 @@ fn small_files_go_back_to_a_region_that_has_recovered_when_another_fails() {
         let mut run =
             Run::of(in_four_regions(), seed as u64, &Vec::from_iter(faults), load.clone());
         run.files.retain(|it| it.file.arrives >= STRUCK - seconds(1));
-        assert!(run.p99(LAB) <= seconds(1), "seed {seed}");
+        assert!(run.p99(LAB) <= ms(550), "seed {seed}");
     }
 }
