@@ -51,6 +51,11 @@ pub fn run_with_flapping(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_flapping())
 }
 
+/// Runs such a seed, and then cuts the verifiers off from the nodes twice in one window.
+pub fn run_with_repeated_outages(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_flapping().with_repeated_outages())
+}
+
 /// Runs one seed with a gang that fakes outages of the verifiers.
 pub fn run_with_gang(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_gang())

@@ -94,6 +94,17 @@ impl Plan {
         self
     }
 
+    /// The same storm, after which the verifiers lose all the nodes twice. The second time falls in the
+    /// lap that the first adds to its window, and that window has time to close before the calm.
+    pub(crate) fn with_repeated_outages(mut self) -> Self {
+        self.calm_from = LONG_STORM_END;
+        let (slot, seats) = (u64::from(self.shape.slot_ms), Vec::from_iter(self.honest()));
+        for start in [STORM.end, STORM.end + 16 * slot] {
+            seats.iter().for_each(|&seat| self.add(start..start + 4 * slot, Fault::Deaf(seat)));
+        }
+        self
+    }
+
     /// The usual storm is hardly longer than the one outage that a window forgives. This gang outlasts it.
     pub(crate) fn with_lasting_gang(self) -> Self {
         Self { calm_from: LONG_STORM_END, ..self.with_gang() }

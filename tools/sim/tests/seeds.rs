@@ -15,17 +15,24 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn the_first_seeds_keep_every_promise_while_links_to_the_nodes_come_and_go() {
     let mut reached = std::collections::BTreeSet::new();
-    for seed in 0..300 {
-        // About one seed in thirty loses pay, so the first sixty may well have none that does.
-        if seed >= 60 && reached.contains("pay lost to an outage") {
-            break;
-        }
+    for seed in 0..60 {
         let outcome = sim::run_with_flapping(seed);
         assert_eq!(outcome.broken, None, "seed {seed}");
         reached.extend(outcome.reached);
     }
-    assert!(reached.contains("pay lost to an outage"), "{reached:?}");
     assert!(reached.contains("a forgiven outage"), "{reached:?}");
+}
+
+#[test]
+fn a_second_outage_in_a_window_costs_honest_nodes_their_pay_and_nothing_else() {
+    let mut lost_pay = 0;
+    for seed in 0..12 {
+        let outcome = sim::run_with_repeated_outages(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        lost_pay += usize::from(outcome.reached.contains("pay lost to an outage"));
+    }
+    // About three seeds in five do, so fewer than this means that the check has gone idle.
+    assert!(lost_pay >= 3, "{lost_pay}");
 }
 
 #[test]
