@@ -38,7 +38,7 @@ pub struct ReadOptions {
     // With it and the other changes made then, a popular file's p99 fell from 0.37 s to 0.012 s, in
     // one run on a busy machine. See journal/reading-real-bytes.md.
     pub cache: Option<Arc<ReadCache>>,
-    /// Whether a read whose nodes are overloaded fails within seconds, unless it has begun.
+    /// Whether a read whose nodes are overloaded fails within seconds, if it has not begun and many wait.
     // Off by default, since the caller must then try again. A gateway sets it, because its clients do.
     // See journal/reads-under-overload.md.
     pub may_be_refused: bool,
