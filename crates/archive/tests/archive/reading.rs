@@ -1,4 +1,6 @@
 use client::ReadOptions;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use standin::{Conduct, SEGMENT_BYTES};
 
 use super::*;
@@ -104,17 +106,30 @@ async fn overloaded_nodes_are_asked_twice_and_keep_their_uploads_and_one_read_is
     let rig = Rig::ready(3).await;
     let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.archive.reader());
     let nodes = rig.nodes_of(&receipt);
-    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Swamped));
     rig.standin.change(|world| world.serves_demands = true);
 
-    let reads = (0..20).map(|_| read_as_a_gateway(reader, &receipt));
-    let mut outcomes = futures::future::join_all(reads).await;
+    // The first 64 get places in which to wait.
+    let mut reads =
+        FuturesUnordered::from_iter((0..84).map(|_| read_as_a_gateway(reader, &receipt)));
+    let mut outcomes: Vec<_> = reads.by_ref().take(20).collect().await;
     outcomes.retain(|it| !matches!(it, Err(ReadError::Overloaded(_))));
     assert_eq!(outcomes, [Ok(b"bytes".to_vec())]);
     for node in &nodes {
-        assert!(rig.standin.world.borrow().reads[&node.key] <= 2 * 20);
+        assert!(rig.standin.world.borrow().reads[&node.key] <= 2 * 84);
         assert!(!reader.is_refused_by(&node.key));
     }
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Honest));
+    assert!(reads.all(async |read| read.is_ok()).await);
+}
+
+#[tokio::test]
+async fn one_client_s_ten_ranges_wait_for_overloaded_nodes_and_are_not_refused() {
+    let rig = Rig::ready(3).await;
+    let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.stranger());
+    rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
+    let reads = (0..10).map(|_| read_as_a_gateway(&reader, &receipt));
+    futures::future::try_join_all(reads).await.unwrap();
 }
 
 #[tokio::test]
