@@ -6,7 +6,8 @@ use std::time::SystemTime;
 
 use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
-use net::Router;
+use futures::future::BoxFuture;
+use net::{CookieIssuer, Router};
 use protocol::calls::lanes::{
     Commit, EndOfLane, LaneEnd, LaneError, Open, OpenAndCertify, StrandedAt, TermsOf,
 };
@@ -15,6 +16,7 @@ use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf,
 };
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, ReadClock, Submit};
+use protocol::calls::witness::LogMark;
 use protocol::threshold::SignatureShare;
 use protocol::*;
 
@@ -41,6 +43,9 @@ pub(crate) struct Book {
     pub(crate) batches: HashMap<u32, SegmentBatches>,
     /// What it signs for whoever asks for a batch's certificate.
     pub(crate) saved: Option<Saved>,
+    /// The mark that every reply carries once it has answered openings with a share.
+    pub(crate) mark_after_share: Option<Signed<LogMark>>,
+    has_given_share: bool,
     /// Changes each statement of fates before it is signed.
     pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
@@ -60,13 +65,27 @@ pub(crate) struct Book {
 
 type Shared = Arc<Mutex<Book>>;
 
+struct Marker(Shared);
+
+impl CookieIssuer for Marker {
+    fn accepts(&self, _: PublicKey, _: Vec<u8>) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+
+    fn issue(&self) -> Option<Vec<u8>> {
+        let book = lock(&self.0);
+        book.mark_after_share.as_ref().filter(|_| book.has_given_share).map(codec::encode)
+    }
+}
+
 pub(crate) fn router(
     book: Shared,
     seat: usize,
     network: NetworkKey,
     share: Share,
 ) -> Router<Shared> {
-    let router = Router::new(book).route::<Submit>(|book: Shared, _, Submit(signed)| async move {
+    let router = Router::new(book.clone()).cookies(Arc::new(Marker(book)));
+    let router = router.route::<Submit>(|book: Shared, _, Submit(signed)| async move {
         let mut book = lock(&book);
         if !book.halted && book.applied.insert(signed.id()) {
             book.change_pads(signed.author, &signed.statement.action);
@@ -99,6 +118,7 @@ pub(crate) fn router(
     let router = router.route::<OpenAndCertify>(move |book: Shared, _, OpenAndCertify(open)| {
         let mut book = lock(&book);
         book.opened.push(open);
+        book.has_given_share |= book.saved.is_some();
         std::future::ready(saved(&book).ok_or(LaneError::Pending))
     });
     let router = answer(router, |book, TermsOf(id)| Some(book.lanes.get(&id).cloned()));
