@@ -50,7 +50,7 @@ To those verifiers, the past looks like one in which the openings never came. So
 ## The model
 
 `tools/sim/tests/model_of_a_receipt.rs` has three honest verifiers, a liar, one honest node, a fork, and two batches in flight. Its three passing searches have 37,000 to 226,000 states, and the whole file takes about a second. It leaves out deadlines and rolled-back blocks.
-It now has verifiers that do not hear the node, and then finds the loss in five trips. It refutes seven other broken rules. `tools/sim/receipt-bugs` plants them in the code as eight patches, each of which names the test that catches it. We compiled all eight into one build behind a switch, and each failed its test.
+It now has verifiers that do not hear the node, and then finds the loss in five trips. It refutes seven other broken rules. `tools/sim/receipt-bugs` plants them in the code as nine patches, each of which names the test that catches it. Each has been seen to fail that test.
 
 It also shows two holes that seven trips had, both of which take more than f failed verifiers.
 

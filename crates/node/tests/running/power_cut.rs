@@ -12,8 +12,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use proof::CHUNK_BYTES;
-use protocol::calls::lanes::RecallLane;
-use protocol::calls::witness::RecallMark;
+use protocol::calls::lanes::{AwaitEvidence, ExpectLane, RecallLane};
+use protocol::calls::witness::{LogMark, Marks, RecallMark};
 
 use super::*;
 
@@ -182,6 +182,27 @@ async fn a_certificate_that_a_node_has_combined_outlasts_a_power_cut_once_it_say
     assert_eq!(record.last, Some(certificate));
     assert_eq!(record.lock, Some(rig.book().opened[0].lock.clone()));
     assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await.as_ref(), asked.marks.0.first());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_marks_that_came_with_a_node_s_receipt_shares_outlast_a_power_cut_once_it_says_so() {
+    let (mut rig, root) = watched_rig().await;
+    rig.book().locks = true;
+    let masked = rig.mask(0, full_batch(0)).await.unwrap();
+    let saved = rig.receipt_of(&masked).await.certificate.statement;
+    let mark = LogMark { writes: 2, ..LogMark::default() };
+    let mark = Signed::new(mark, &rig.genesis.key, &rig.verifier);
+    rig.book().mark_after_share = Some(mark.clone());
+    let asked = AwaitEvidence { marks: Marks::default(), ..rig.evidence_of(&masked) };
+    let give_share = async {
+        // The owner's call is there first, as it is for a real batch.
+        rig.call(&rig.owner, 0, ExpectLane(owner::lane(0))).await.unwrap();
+        rig.book().saved = Some(saved);
+    };
+    tokio::join!(rig.call(&rig.owner, 0, asked), give_share).0.unwrap();
+    rig.book().mark_after_share = None;
+    cut_power(&mut rig, &root).await;
+    assert_eq!(rig.call(&rig.verifier, 0, RecallMark).await, Some(mark));
 }
 
 #[tokio::test(flavor = "multi_thread")]
