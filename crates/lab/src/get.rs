@@ -24,7 +24,7 @@ use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file_with_key, read_checked};
 use super::restore::Latest;
-use super::retry::despite_one_bad_gateway;
+use super::retry::{despite_busy_nodes, despite_one_bad_gateway};
 use super::spread::spread;
 use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::turns::{SMALL_PER_LARGE, Turns, within_open_files};
@@ -159,7 +159,7 @@ impl Get {
                 let rest = async |start| {
                     let Some(claim) = &encrypted else {
                         let ask = async || s3.get_from(&file.bucket, &file.key, start).await;
-                        let bytes = despite_one_bad_gateway(ask).await?;
+                        let bytes = despite_busy_nodes(ask).await?;
                         return Ok(bytes.err_into().left_stream());
                     };
                     // The nodes need no key, so the gateway is not shown it again.

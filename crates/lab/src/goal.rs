@@ -16,7 +16,7 @@ use super::contents::{Likeness, likeness, read_and_check};
 use super::kept::Own;
 use super::lab_key::LabKey;
 use super::receipt::check_file_with_key;
-use super::retry::despite_one_bad_gateway;
+use super::retry::despite_busy_nodes;
 use super::upkeep::Upkeep;
 use crate::options::Trust;
 
@@ -35,7 +35,7 @@ impl Route<'_> {
                 read_and_check(reader, None, receipt, |_| ()).await
             }
             Self::Gateway(s3) => {
-                let bytes = despite_one_bad_gateway(async || s3.get_version(receipt).await).await?;
+                let bytes = despite_busy_nodes(async || s3.get_version(receipt).await).await?;
                 let (mut bytes, mut check) = (pin!(bytes), DataCheck::new(receipt)?);
                 while let Some(chunk) = bytes.try_next().await? {
                     check.update(&chunk)?;

@@ -99,6 +99,19 @@ pub(super) async fn despite_one_bad_gateway<T>(
     }
 }
 
+/// The same for a file's bytes. Nodes refuse the reads that they cannot decode soon, and a folder's
+/// thousands are enough for that, so those take their turns for as long as any gets through.
+pub(super) async fn despite_busy_nodes<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    let in_turn = async || match retry(S3Error::is_busy, &attempt).await {
+        // It has had all the time that it is to get.
+        Err(error) if error.is_busy() => Ok(Err(error)),
+        outcome => outcome.map(Ok),
+    };
+    despite_one_bad_gateway(in_turn).await?
+}
+
 /// For a request that is refused until a seal or a repair is done, which may rightly take days.
 pub(super) async fn however_long_refused<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,
@@ -172,6 +185,20 @@ mod tests {
         assert!(refused_for(90, "ServiceUnavailable").await.is_err());
         assert!(refused_for(600, "SlowDown").await.is_ok());
         assert!(refused_for(1000, "SlowDown").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_waits_for_nodes_that_are_busy_and_not_for_a_file_that_is_lost() {
+        let is_read_after = async |seconds, code: &str| {
+            let (until, code) = (Instant::now() + Duration::from_secs(seconds), code.into());
+            let refusal = S3Error::Answered { status: 503, code, message: String::new() };
+            let read = async || if Instant::now() < until { Err(refusal.clone()) } else { Ok(()) };
+            despite_busy_nodes(read).await.is_ok()
+        };
+        assert!(is_read_after(10, "ServiceUnavailable").await);
+        assert!(!is_read_after(20, "ServiceUnavailable").await);
+        assert!(is_read_after(600, "SlowDown").await);
+        assert!(!is_read_after(1000, "SlowDown").await);
     }
 
     #[tokio::test(start_paused = true)]
