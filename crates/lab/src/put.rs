@@ -9,7 +9,7 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::{Reached, S3, Stamp};
-use futures::future::{OptionFuture, try_join, try_maybe_done};
+use futures::future::{OptionFuture, ready, try_join, try_maybe_done};
 use futures::{StreamExt, stream};
 use protocol::{Receipt, TenantId};
 use tokio::sync::{RwLock, Semaphore, SemaphorePermit};
@@ -162,7 +162,7 @@ impl Put {
         };
         let uploads = stream::iter(0..putting.files.len()).map(|index| putting.save(index));
         let uploads = uploads.buffer_unordered(within_open_files(FILES_AT_ONCE));
-        let outcomes = uploads.filter_map(async |it| it).chain(putting.await_seals());
+        let outcomes = uploads.filter_map(ready).chain(putting.await_seals());
         let outcomes = outcomes.chain(stream::iter(failures).map(Err));
         let outcome = tokio::select! {
             outcome = putting.transfer.finish(&putting.drawer, outcomes) => outcome,
