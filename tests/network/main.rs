@@ -74,6 +74,7 @@ mod standard_output;
 mod statements;
 mod stock_clients;
 mod stopping;
+mod stored_roots;
 mod stranded;
 mod tails;
 mod term;

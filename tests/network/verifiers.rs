@@ -15,7 +15,7 @@ pub(crate) async fn wait_until_it_answers(rig: &Rig, verifier: &Process) {
     wait_for("a verifier to answer", async || matches!(now().await, Ok(Some(_)))).await;
 }
 
-async fn assert_nobody_was_faulted(rig: &Rig) {
+pub(crate) async fn assert_nobody_was_faulted(rig: &Rig) {
     rig.wait_for_windows(1).await;
     let faults: Vec<_> = rig.verdicts().await.into_iter().filter(|it| !it.passed).collect();
     assert_eq!(faults, []);
