@@ -114,6 +114,20 @@ proptest! {
     }
 }
 
+/// Random rows next to never differ in their hashes alone.
+#[test]
+fn a_sector_of_which_only_one_hash_changes_is_seen_to_change() {
+    let sector = |changed: Option<usize>| {
+        let hash = |which| [u8::from(changed == Some(which)); 32];
+        let sizes = (hash(0), 0u32, 0u32, [0u8; 3], hash(1));
+        let seats = [2, 3, 4].map(|which| (0u32, 0u32, 0u32, hash(which)));
+        let encoded = codec::encode(&(sizes, (0u32, 0u32, 0u32, None::<u32>), seats));
+        vec![(SectorId(0), Some(encoded))]
+    };
+    let blocks = (0..5).flat_map(|which| [sector(None), sector(Some(which))]);
+    assert_like_a_plain_table::<_, Sector, _>(blocks.collect());
+}
+
 #[test]
 fn a_holding_that_has_never_failed_takes_five_bytes() {
     let mut table = PackedTable::<Place, Holding, _>::default();
