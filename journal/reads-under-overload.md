@@ -15,7 +15,7 @@ A decode of 16 MiB takes about 21 ms with one round, and 0.2 to 0.9 s with the r
 
 - **Decodes have their own queue,** in which owners take turns. It forecasts each wait from the recent decodes' time and from the share of the cores that is left, and refuses at once beyond 2 s. A forecast can be wrong, so a wait also ends 2 s after its limit.
 - **The share follows the node's state:** all of its cores with no tails, half with tails, and an eighth when pads or time are short. Decodes run at nice 5, or at nice 19 while a seal is short of time, so the sealing ration need not allow for them.
-- **A refusal names a time.** The gateway asks once more, and then answers 503, unless one of 64 places is free in which the read can wait for its turn.
+- **A refusal names a time.** The gateway asks once more, and then answers 503, unless one of 64 places is free, from which the read keeps asking for up to 20 s.
 
 ## Options
 
@@ -43,6 +43,8 @@ Half of a real day, for 40 s on the same cores, had a p99 read of 0.75 s with no
 ## Wrong guesses
 
 At first the gateway refused however few reads it had. An independent tester, a model, then made one stock `aws s3 cp` fail on an idle network whose decodes took 1.5 s. Stock clients fetch ten ranges at once, each is a read that has not begun, and three refusals of one end the download. So the gateway now refuses only once 64 reads are waiting.
+
+Those 64 first waited in the patient line. The same tester then saw a flood of 40 reads a second cut off a download of 800 MB, which had survived that flood before. They now stay in the short line.
 
 We expected the flood to be refused. With one round and a file of 100 segments it was not: reads that wait come to share their decodes, so the nodes served 750 reads a second with about 320 decodes. Even with a fifth of the cores they refused nothing. Refusals need more segments than a line has places.
 

@@ -54,7 +54,7 @@ const DEMANDS_AT_ONCE: usize = 4;
 const OVERLOAD_DEMAND_INTERVAL: Duration = Duration::from_secs(10);
 /// A read that has lasted this long has been refused, and from then on waits for its turn.
 const PATIENT_AFTER: Duration = Duration::from_millis(500);
-/// So many reads that may be refused wait for overloaded nodes all the same. A stock client asks for
+/// So many reads that may be refused keep asking overloaded nodes all the same. A stock client asks for
 /// ten ranges of one file at once, and gives up on the file after three refusals of any of them.
 const WAITING_PLACES: usize = 64;
 /// A segment that has not begun to arrive by then waits at the verifiers for the next read.
@@ -213,11 +213,9 @@ impl Reader {
             }),
         };
         let (began, may_be_unsealed) = (Instant::now(), terms.may_be_unsealed);
-        let place = OnceLock::new();
         let request = |author, replica, chunks| {
             let read = read_of(author, replica, chunks);
-            let is_patient =
-                place.get().is_some() || !terms.may_be_refused && began.elapsed() >= PATIENT_AFTER;
+            let is_patient = !terms.may_be_refused && began.elapsed() >= PATIENT_AFTER;
             match terms.is_for_lab {
                 true => ChunksRequest::LabRead(LabRead { read, is_patient, may_be_unsealed }),
                 false => ChunksRequest::Read(read),
@@ -242,17 +240,7 @@ impl Reader {
             prefix: Some(&prefix),
             terms,
         };
-        let race = || async {
-            loop {
-                let may_be_refused = terms.may_be_refused && place.get().is_none();
-                let errand = Errand { terms: Terms { may_be_refused, ..terms }, ..errand };
-                let outcome = self.race_or_search(errand, call, check).await;
-                let Err(ReadError::Overloaded(_)) = outcome else { return outcome };
-                let Ok(free) = self.0.waiting_places.try_acquire() else { return outcome };
-                _ = place.set(free);
-            }
-        };
-        let read = prefix.grow(race, prove);
+        let read = prefix.grow(|| self.race_or_search(errand, call, check), prove);
         let from_segment = |segment: Bytes| {
             let tree = DataTree::build(segment.get(batch.bytes())?).ok()?;
             let proof = tree.prove(chunks.clone()).ok()?;

@@ -27,7 +27,8 @@ pub(super) const FIRST_RATE_INTERVAL: Duration = Duration::from_millis(125);
 pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
 pub(super) const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
-/// A read that may be refused comes back to overloaded nodes only within this time.
+/// A read that may be refused comes back to overloaded nodes only within this time, unless it has a
+/// place in which to wait. It is never patient, or a flood would crowd out downloads that have begun.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// The bounds on the time that an overloaded node may name.
 const RETRY_TIMES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
@@ -66,7 +67,7 @@ impl Reader {
             Some(info) => (info, false),
             None => (self.locate(sector).await?, true),
         };
-        let (began, mut pause) = (Instant::now(), FIRST_BUSY_PAUSE);
+        let (began, mut pause, mut place) = (Instant::now(), FIRST_BUSY_PAUSE, None);
         loop {
             let miss = match self.heat(&info, errand, &call, &check).await {
                 Ok(won) => return Ok(won),
@@ -83,10 +84,13 @@ impl Reader {
                     _ => {}
                 }
             }
-            if errand.terms.may_be_refused
-                && miss.retry_after.is_some_and(|it| began.elapsed() + it > REFUSAL_PATIENCE)
-            {
-                return Err(ReadError::Overloaded(sector));
+            let next = miss.retry_after.filter(|_| errand.terms.may_be_refused);
+            let next = next.map(|it| began.elapsed() + it);
+            if next > Some(REFUSAL_PATIENCE) {
+                place = place.or_else(|| self.0.waiting_places.try_acquire().ok());
+                if place.is_none() || next > Some(self.0.busy_timeout) {
+                    return Err(ReadError::Overloaded(sector));
+                }
             }
             if !miss.busy || began.elapsed() > self.0.busy_timeout {
                 return Err(ReadError::Unavailable { sector, last: miss.reason });
