@@ -22,12 +22,10 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         .route::<KeepReceipt>(keep_receipt)
         .route::<Read>(read)
         .route::<LabRead>(|party: Party, caller, call: LabRead| async move {
-            let conduct = party.conduct().await;
-            if matches!(conduct, Conduct::Overloaded | Conduct::Swamped) && !call.is_patient {
+            if party.conduct().await == Conduct::Overloaded && !call.is_patient {
                 party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
                 return Err(NodeError::Overloaded { retry_ms: 1000 });
             }
-            party.when(|it| (it.conduct_of(&party.key) != Conduct::Swamped).then_some(())).await;
             read(party, caller, call.read).await
         })
         .route::<FindReplicas>(find_replicas)

@@ -34,8 +34,6 @@ pub enum Conduct {
     Hoarding,
     /// A node that refuses labs' reads as overloaded, unless they are patient.
     Overloaded,
-    /// The same, and the patient ones wait until it is told otherwise.
-    Swamped,
     /// A node that answers any read with as much as a reply can hold.
     Gushing,
     /// A verifier that answers at once, and does not list any sector yet.

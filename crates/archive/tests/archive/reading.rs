@@ -106,17 +106,20 @@ async fn overloaded_nodes_are_asked_twice_and_keep_their_uploads_and_one_read_is
     let rig = Rig::ready(3).await;
     let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.archive.reader());
     let nodes = rig.nodes_of(&receipt);
-    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Swamped));
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
     rig.standin.change(|world| world.serves_demands = true);
 
     // The first 64 get places in which to wait.
+    let began = std::time::Instant::now();
     let mut reads =
         FuturesUnordered::from_iter((0..84).map(|_| read_as_a_gateway(reader, &receipt)));
     let mut outcomes: Vec<_> = reads.by_ref().take(20).collect().await;
     outcomes.retain(|it| !matches!(it, Err(ReadError::Overloaded(_))));
     assert_eq!(outcomes, [Ok(b"bytes".to_vec())]);
     for node in &nodes {
-        assert!(rig.standin.world.borrow().reads[&node.key] <= 2 * 84);
+        // Those ask again no sooner than three quarters of the second that the node names.
+        let asked = rig.standin.world.borrow().reads[&node.key];
+        assert!(asked as u128 <= 2 * 20 + 64 * (1 + began.elapsed().as_millis() / 750));
         assert!(!reader.is_refused_by(&node.key));
     }
     nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Honest));
@@ -124,12 +127,21 @@ async fn overloaded_nodes_are_asked_twice_and_keep_their_uploads_and_one_read_is
 }
 
 #[tokio::test]
-async fn one_client_s_ten_ranges_wait_for_overloaded_nodes_and_are_not_refused() {
+async fn one_client_s_ten_ranges_outlast_an_overload_and_keep_out_of_the_patient_line() {
     let rig = Rig::ready(3).await;
     let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.stranger());
-    rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
-    let reads = (0..10).map(|_| read_as_a_gateway(&reader, &receipt));
-    futures::future::try_join_all(reads).await.unwrap();
+    let nodes = rig.nodes_of(&receipt);
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Overloaded));
+    let reads =
+        futures::future::try_join_all((0..10).map(|_| read_as_a_gateway(&reader, &receipt)));
+    let (mut reads, mut world) = (Box::pin(reads), rig.standin.world.subscribe());
+    // These nodes would serve a patient read.
+    tokio::select! {
+        early = &mut reads => panic!("the reads ended during the overload: {early:?}"),
+        _ = world.wait_for(|it| it.reads.get(&nodes[0].key) >= Some(&40)) => {}
+    }
+    nodes.iter().for_each(|node| rig.standin.direct(node, Conduct::Honest));
+    reads.await.unwrap();
 }
 
 #[tokio::test]
