@@ -120,7 +120,7 @@ def fleet(network: Network, options: Namespace, arguments: str) -> Report:
     """The costs count until every byte is sealed, and leave out the reading back that follows."""
     listed, began = network.folder / "receipts.json", time.time()
     argv = [options.fleet, network.layout, f"--receipts={listed}", *arguments.split(), *options.load.split()]
-    argv += ["--hurry", "--harmed"] if options.fault else ["--hurry"]
+    argv += ["--harmed"] if options.fault else ["--hurry"]
     argv += ["--shared-catalogue"] if options.postgres else []
     before = sealed = usage.totals(network)
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
