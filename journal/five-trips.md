@@ -1,6 +1,6 @@
 # A receipt in six trips, and why not five
 
-*This page describes the code at 82ac9889.* We kept six trips. [The patch](patches/five-trips.patch) has five, with their model and planted bugs. Its last change, which waits for all three nodes, was never compiled.
+*This page describes the code at 01e03fdb.* We kept six trips. [The patch](patches/five-trips.patch) has five, with their model and planted bugs. Its last change, which waits for all three nodes, was never compiled.
 
 **The problem.** Two fixes had the gateway take each certificate to the batch's three nodes before it answered: [one for rebuilds](bug-certificate-was-not-on-the-nodes.md), and [one for rollbacks](bug-late-witness-of-a-lane.md). That made seven one-way trips, and raised a small file's median from 0.24 to 0.33 s across regions.
 A stock client keeps ten requests open, so the same trips set how fast it saves a folder.
